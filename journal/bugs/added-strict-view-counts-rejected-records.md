@@ -13,7 +13,7 @@
 **Cost.** Such sources repeat the earlier views' expressions, and a function that stops the earlier sources stops them too. The stored field needs format version 6.
 
 **What remains.** A view that an earlier release added keeps its rule, since a replay must count what was published.
-`reproductions/upgrade/added-strict-view-counts-rejected-records --earlier-release` is expected to fail.
+`reproductions/upgrade/added-strict-view-counts-rejected-records --earlier-release` checks that it counts every record once, also after a restart.
 
 **Failed attempt.** The sources of such a view got a [rule switch](../input-rule-switch.md), from which on they checked the stored plans of the earlier views. The script then passed.
 But where an earlier view cast text to BOOLEAN, the added view counted one of `true`, `yes`, `t` and `1` after the upgrade. Without the switch it counts all four, as a new job does.
@@ -21,3 +21,14 @@ So the attempt dropped valid records from a stored view, and was undone.
 
 An exact check needs the earlier views' plans in the current dialect, and the cluster does not store the SQL text. A stored plan does not determine that plan either:
 under da05373, `CAST(s AS CHAR)` and `s` compile to the same expression. Adding the view again under a new name gives it the rule of a new job.
+
+## Why no fix exists
+
+*Records before the upgrade.* The view has published rows that count them. Removing one lowers a version, which P2 forbids.
+
+*Records after the upgrade.* Take two strict jobs of da05373. The first view of A is `SUM(CAST(CAST(s AS CHAR) AS BIGINT))`, and that of B is `SUM(CAST(s AS BIGINT))`.
+Both then add a `COUNT(*)`. That release compiled the two sums to one plan and stored no text, so the cluster state and all checkpoints are equal.
+Now `{"s":"1x"}` arrives. A new job of A keeps one character and counts the record, and a new job of B rejects it. No node can tell which file it runs.
+
+The safest behaviour is the present one. The view keeps the meaning with which it was created, and counts exactly the records that are valid for its own
+expressions. The alternative drops valid records, as the failed attempt showed.

@@ -20,5 +20,11 @@ records, and those can be identical in both cases. So every rule is wrong for on
 seconds, so rejecting them would break working jobs. The Kafka timestamp does not decide it either, since a backfill of either year carries the present time.
 Only `timestamp_unit` supplies the missing fact.
 
+These are the two histories: producer A sends seconds of 9 September 2001, and producer B sends milliseconds of 12 January 1970. The job, every byte of the topic
+and every Kafka timestamp are equal, so every node has the same state in both, and the correct rows differ.
+
+The case has the [safest behaviour](../time-units.md) that keeps A working. A new view rejects the milliseconds of the other 694 days of 1969 and 1970, and a submission
+or a run is refused if its input mixes those with apparent seconds. So B goes unnoticed only if all its times lie in those 36 days.
+
 The same holds for the records between an upgrade's stop and its start. The earlier release stored no bound on what it had published, so reading any of them under
 the new rules could change a published row (P2).

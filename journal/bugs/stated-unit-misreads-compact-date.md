@@ -15,4 +15,4 @@ are created together, so its sources decode as they always did (R1).
 stored offset, through the existing [rule switch](../input-rule-switch.md). No job with a `timestamp_unit` has used that switch, since the option is younger than V1.
 `JobDefinitionTest` and `reproductions/upgrade/stored-view-misreads-compact-date` test that, including a replay across the switch.
 
-**Cost.** Records before the switch keep the earlier reading, and such a job's sources wait once for the switch to be stored. The stated unit still applies to 8 digits, and to 14 digits of microseconds or nanoseconds, which are valid times in 1970.
+**Cost.** Records before the switch keep the earlier reading, and such a job's sources wait once for the switch to be stored. In views before language version 5, the stated unit still applies to 8 digits, and to 14 digits of microseconds or nanoseconds, as their manual said. [New views](../time-units.md) read all of them as dates.

@@ -19,7 +19,7 @@ record Dialect(
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
   static final int POSTGRES_TIME_ROUNDING_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION + 1;
-  static final int CURRENT_VERSION = POSTGRES_TIME_ROUNDING_VERSION;
+  static final int CURRENT_VERSION = ViewPlan.V4_RULES_LANGUAGE_VERSION;
 
   /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
   boolean hasPostgresConversions() {

@@ -2,7 +2,6 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
-import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.KeyColumn;
@@ -137,13 +136,7 @@ final class ViewPlanner {
 
   /** A record is evaluated once for all its windows. */
   private void checkRecordExpressions(ViewPlan plan) throws JobFileException {
-    List<Expression> expressions = new ArrayList<>(plan.listKeyInputs());
-    expressions.add(plan.filter());
-    for (Aggregate aggregate : plan.aggregates()) {
-      expressions.add(aggregate.filter());
-      expressions.addAll(aggregate.listArguments());
-    }
-    for (Expression expression : expressions) {
+    for (Expression expression : plan.listRecordExpressions()) {
       if (Expression.containsPart(expression, Expression.WindowStart.class::isInstance)) {
         throw new JobFileException(
             query.table().position(),

@@ -37,7 +37,8 @@ class ExpressionTest {
           CAST(' 2027-01-06 ' AS TIMESTAMP) ; 1799193600000
           CAST(zero + 1799238000 AS TIMESTAMP) ; 1799238000000
           CAST(zero + 1799238000123456 AS TIMESTAMP) ; 1799238000123
-          CAST(zero + 5 AS TIMESTAMP) ; 5
+          CAST(zero + 631152000000 AS TIMESTAMP) ; 631152000000
+          CAST(zero + 20270106 AS TIMESTAMP) ; 1799193600000
           CAST(TRUNC(zero + 1799238000123456, -3) AS TIMESTAMP) ; 1799238000123
           CAST(ROUND(zero + 1799238123, -3) AS TIMESTAMP) ; 1799238000000
           CAST((zero + 1799238) * 1000 AS TIMESTAMP) ; 1799238000
@@ -73,7 +74,9 @@ class ExpressionTest {
           COUNT(*) ; zero = 0 AND n / zero = 1 ; division by zero
           MAX(CAST(k AS BIGINT)) ; TRUE ; not a 64-bit integer
           MAX(CAST(p AS DECIMAL(2, 1))) ; TRUE ; more digits than the DECIMAL type
-          MAX(EXTRACT(YEAR FROM CAST(n AS TIMESTAMP))) ; TRUE ; outside the years 1 to 9999
+          MAX(EXTRACT(YEAR FROM CAST(n / 1000 * 1000 AS TIMESTAMP))) ; TRUE ; outside the years 1 to 9999
+          MAX(CAST(zero + 5 AS TIMESTAMP)) ; TRUE ; not a time of the years 2000 to 2099
+          MAX(CAST(n * n AS TIMESTAMP)) ; TRUE ; not a time of the years 2000 to 2099
           """)
   void failureRejectsTheRecord(String aggregate, String condition, String reason) throws Exception {
     LocalView view =
@@ -118,10 +121,10 @@ class ExpressionTest {
     List<String> rows =
         runQuery(
             "SELECT LATEST(k, t) AS a, LATEST(n, t) AS b, MIN(k), MAX(n) FROM s GROUP BY zero",
-            "{\"t\":-5,\"k\":\"z\",\"n\":-1}",
-            "{\"t\":7,\"k\":\"\",\"n\":-2}",
-            "{\"t\":7,\"k\":\"b\",\"n\":-3}",
-            "{\"t\":8}",
+            "{\"t\":\"1969-12-31T23:59:59.995\",\"k\":\"z\",\"n\":-1}",
+            "{\"t\":\"1970-01-01T00:00:00.007\",\"k\":\"\",\"n\":-2}",
+            "{\"t\":\"1970-01-01T00:00:00.007\",\"k\":\"b\",\"n\":-3}",
+            "{\"t\":\"1970-01-01T00:00:00.008\"}",
             "{\"k\":\"zz\",\"n\":-9223372036854775808}");
 
     assertThat(rows)

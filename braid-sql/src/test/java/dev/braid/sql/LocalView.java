@@ -38,14 +38,30 @@ final class LocalView {
 
   LocalView(String columns, String declarations, String query, FunctionLibrary library)
       throws JobFileException, IOException {
+    this(columns, "auto", declarations, query, library);
+  }
+
+  LocalView(
+      String columns,
+      String timestampUnit,
+      String declarations,
+      String query,
+      FunctionLibrary library)
+      throws JobFileException, IOException {
     String job =
-        "CREATE SOURCE s (%s) WITH (bootstrap_servers = 'h:1', topic = 't'); %s CREATE MATERIALIZED VIEW v AS %s"
-            .formatted(columns, declarations, query);
+        "CREATE SOURCE s (%s) WITH (bootstrap_servers = 'h:1', topic = 't', timestamp_unit = '%s'); %s CREATE MATERIALIZED VIEW v AS %s"
+            .formatted(columns, timestampUnit, declarations, query);
     byte[] stored = MAPPER.writeValueAsBytes(JobCompiler.compileJob(job, Map.of(), library));
     JobPlan plan = MAPPER.readValue(stored, JobPlan.class);
     plan.linkFunctions(library);
     view = plan.views().get(0);
     evaluator = new RecordEvaluator(plan, InputRules.V2);
+  }
+
+  /** Creates a view that accepts the milliseconds of 1970. */
+  static LocalView createWithMilliseconds(String columns, String query)
+      throws JobFileException, IOException {
+    return new LocalView(columns, "milliseconds", "", query, null);
   }
 
   /** Returns null, or the reason for the record's rejection. */

@@ -7,7 +7,10 @@ import dev.braid.core.record.SampleCheck;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SampleCheckTest {
   private static final String JOB =
@@ -41,6 +44,32 @@ class SampleCheckTest {
         .singleElement()
         .asString()
         .contains("2 of 3", "rejected for all views", "not a JSON object");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TIMESTAMP, t, column t", "BIGINT, CAST(t AS TIMESTAMP), of view v"})
+  void secondsBesideNumbersOfNoUnitAreRefused(String type, String time, String expectedSubject)
+      throws JobFileException {
+    String job =
+        """
+        CREATE SOURCE s (t %s) WITH (bootstrap_servers = 'h:1', topic = 't', timestamp_unit = '${unit}');
+        CREATE MATERIALIZED VIEW v AS SELECT MAX(%s) FROM s GROUP BY 'all';
+        """
+            .formatted(type, time);
+    SampleCheck detected = new SampleCheck(JobCompiler.compileJob(job, Map.of("unit", "auto")));
+    SampleCheck stated =
+        new SampleCheck(JobCompiler.compileJob(job, Map.of("unit", "milliseconds")));
+    for (SampleCheck check : List.of(detected, stated)) {
+      List.of("{'t':1000000000}", "{'t':0}", "{'t':-1}")
+          .forEach(record -> addRecord(check, record));
+      assertThat(check.findRefusal()).isEmpty();
+      addRecord(check, "{'t':900000000}");
+    }
+
+    assertThat(detected.findRefusal().orElseThrow()).contains(expectedSubject, "timestamp_unit");
+    assertThat(stated.findRefusal()).isEmpty();
+    IntStream.range(0, 100).forEach(index -> addRecord(detected, "{'t':1000000000}"));
+    assertThat(detected.findRefusal()).isEmpty();
   }
 
   @Test

@@ -162,9 +162,9 @@ class UserFunctionTest {
     LocalView view =
         createView("SELECT summarize(k, n, t, n > 0) AS d, padding(n) * 2 AS a FROM s GROUP BY d");
 
-    view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":1}");
-    view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":1}");
-    view.addRecord("{\"k\":\"null\",\"n\":0,\"t\":1}");
+    view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":\"1970-01-01T00:00:00.001\"}");
+    view.addRecord("{\"k\":\"x\",\"n\":3,\"t\":\"1970-01-01T00:00:00.001\"}");
+    view.addRecord("{\"k\":\"null\",\"n\":0,\"t\":\"1970-01-01T00:00:00.001\"}");
     view.addRecord("{\"k\":\"exception\"}");
 
     assertThat(view.takeRows())

@@ -28,7 +28,9 @@ class WindowTest {
         "TUMBLE(s, CAST(n * 1000 AS TIMESTAMP), INTERVAL 1 MINUTE) GROUP BY k, window_start"
       })
   void eachSpellingGivesTheSameWindows(String from) throws Exception {
-    LocalView view = new LocalView(COLUMNS, "SELECT k, window_start, window_end FROM " + from);
+    LocalView view =
+        LocalView.createWithMilliseconds(
+            COLUMNS, "SELECT k, window_start, window_end FROM " + from);
     for (long seconds : new long[] {-1, 0, 59, 60}) {
       view.addRecord("{\"k\":\"a\",\"ts\":%d,\"n\":%d}".formatted(1000 * seconds, seconds));
     }
@@ -49,7 +51,7 @@ class WindowTest {
       int size = slide * random.nextInt(1, 8);
       int offset = random.nextInt(-100, 100);
       LocalView view =
-          new LocalView(
+          LocalView.createWithMilliseconds(
               COLUMNS,
               "SELECT window_start AS w, SUM(n) AS n FROM HOP(s, ts, INTERVAL '%d milliseconds', INTERVAL '%d milliseconds', INTERVAL '%d milliseconds') GROUP BY %s"
                   .formatted(slide, size, offset, grouping));
@@ -76,7 +78,7 @@ class WindowTest {
   @Test
   void recordThatIsTooLargeForAllItsWindowsIsRejected() throws Exception {
     LocalView view =
-        new LocalView(
+        LocalView.createWithMilliseconds(
             COLUMNS,
             "SELECT MAX(k) FROM HOP(s, ts, INTERVAL '1' MINUTE, INTERVAL '1' DAY) GROUP BY window_start");
 
@@ -128,7 +130,7 @@ class WindowTest {
   @Test
   void recordWithoutAValidTimeIsRejectedUnlessTheFilterExcludesIt() throws Exception {
     LocalView view =
-        new LocalView(
+        LocalView.createWithMilliseconds(
             COLUMNS,
             "SELECT window_start FROM TUMBLE(s, ts, INTERVAL '1' DAY) WHERE n = 1 GROUP BY 1");
 
@@ -166,7 +168,7 @@ class WindowTest {
           ts FROM TUMBLE(s, ts, INTERVAL '1' DAY) GROUP BY window_start | must be in GROUP BY
           """)
   void unsupportedWindowIsRefusedWithItsCause(String query, String expectedCause) {
-    assertThatThrownBy(() -> new LocalView(COLUMNS, "SELECT " + query))
+    assertThatThrownBy(() -> LocalView.createWithMilliseconds(COLUMNS, "SELECT " + query))
         .isInstanceOf(JobFileException.class)
         .hasMessageContaining(expectedCause);
   }

@@ -6,6 +6,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.DeltaConsumer;
+import dev.braid.core.record.EpochUnitCheck;
 import dev.braid.core.record.PaneTable;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RegistryPrefix;
@@ -83,6 +84,10 @@ final class ChunkEvaluator implements DeltaConsumer {
     }
 
     return summary;
+  }
+
+  void collectEpochCounts(EpochUnitCheck check) {
+    evaluator.collectEpochCounts("the job", check);
   }
 
   /** Moves all panes and local rows to the totals. */

@@ -1,6 +1,7 @@
 package dev.braid.cli.run;
 
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.record.EpochUnitCheck;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -19,6 +21,7 @@ final class LocalRun implements Closeable {
   private final JobPlan plan;
   private final List<ViewTotals> totals;
   private final InputSummary summary;
+  private final EpochUnitCheck epochUnits = new EpochUnitCheck();
 
   /** The summaries of chunks that have completed before an earlier one, by index. */
   private final Map<Long, InputSummary> waitingSummaries = new HashMap<>();
@@ -57,6 +60,11 @@ final class LocalRun implements Closeable {
     }
   }
 
+  /** Returns the reason to print no rows, if the input shows that times were misread. */
+  Optional<String> findRefusal() {
+    return epochUnits.findConflict();
+  }
+
   void printResults(PrintWriter output, PrintWriter errors) throws IOException {
     for (ViewTotals rows : totals) {
       rows.printRows(output);
@@ -85,6 +93,9 @@ final class LocalRun implements Closeable {
         addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
       }
       evaluator.flushRows();
+      synchronized (this) {
+        evaluator.collectEpochCounts(epochUnits);
+      }
     } catch (UncheckedIOException spillFailure) {
       throw spillFailure.getCause();
     }

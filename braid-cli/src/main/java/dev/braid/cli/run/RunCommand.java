@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.LongConsumer;
@@ -55,6 +56,10 @@ public final class RunCommand implements Callable<Integer> {
     JobPlan plan = jobFile.compileLocalJob(new FunctionDirectory(functionDirectory));
     try (LocalRun run = new LocalRun(plan, ROW_MEMORY_BYTES)) {
       evaluateInput(run);
+      Optional<String> refusal = run.findRefusal();
+      if (refusal.isPresent()) {
+        throw new CommandException("in the input " + inputPath + ", " + refusal.get());
+      }
       run.printResults(output, command.commandLine().getErr());
       if (run.hasRejectedEverything()) {
         throw new CommandException(

@@ -156,6 +156,20 @@ class RunCommandTest {
   }
 
   @Test
+  void millisecondsOfEarly1970AreNotPrintedAsSeconds() throws IOException {
+    String job =
+        """
+        CREATE SOURCE s (ts TIMESTAMP) WITH (bootstrap_servers = '${kafka}', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT ts FROM s GROUP BY ts;
+        """;
+
+    assertThat(runJob(job, "{\"ts\":900000000}\n{\"ts\":1000000000}\n")).isOne();
+
+    assertThat(output.toString()).isEmpty();
+    assertThat(errors.toString()).contains("column ts mixes", "timestamp_unit");
+  }
+
+  @Test
   void recordWithNoneOfTheDeclaredFieldsIsReported() throws IOException {
     assertThat(runJob(JOB.replace(" NOT NULL", ""), "{\"k\":null}\n\n{\"data\":{\"k\":1}}\n"))
         .isZero();

@@ -16,5 +16,11 @@ public enum InputRules {
    * {@link #V2}, except that any zone's name may follow the offset "Z", and that a compact date
    * takes precedence over a stated timestamp unit also in the views of earlier language versions.
    */
-  V3
+  V3,
+  /** {@link #V3}, except that a compact date or a doubtful number is never an epoch number. */
+  V4;
+
+  public boolean isAtLeast(InputRules other) {
+    return compareTo(other) >= 0;
+  }
 }

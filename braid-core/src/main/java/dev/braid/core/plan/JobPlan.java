@@ -42,9 +42,13 @@ public record JobPlan(
 
   /** Returns the rules of a record to which the source's switch assigns {@code offsetRules}. */
   public InputRules selectRules(InputRules offsetRules) {
-    return offsetRules == InputRules.V2
-            && views.stream().allMatch(view -> view.selectOutputRules() == InputRules.V3)
-        ? InputRules.V3
+    InputRules viewRules =
+        views.stream()
+            .map(ViewPlan::selectOutputRules)
+            .min(InputRules::compareTo)
+            .orElse(InputRules.V4);
+    return offsetRules == InputRules.V2 && viewRules.isAtLeast(InputRules.V3)
+        ? viewRules
         : offsetRules;
   }
 

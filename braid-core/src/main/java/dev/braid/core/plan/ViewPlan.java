@@ -37,6 +37,9 @@ public record ViewPlan(
   /** From this language version on, a view applies {@link InputRules#V3} to all records. */
   public static final int V3_RULES_LANGUAGE_VERSION = 3;
 
+  /** From this language version on, a view applies {@link InputRules#V4} to all records. */
+  public static final int V4_RULES_LANGUAGE_VERSION = 5;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
@@ -52,6 +55,9 @@ public record ViewPlan(
    * Returns the rules of conversions in outputs. A switch would change rows without a new version.
    */
   public InputRules selectOutputRules() {
+    if (languageVersion >= V4_RULES_LANGUAGE_VERSION) {
+      return InputRules.V4;
+    }
     if (languageVersion >= V3_RULES_LANGUAGE_VERSION) {
       return InputRules.V3;
     }
@@ -72,15 +78,21 @@ public record ViewPlan(
     return inputs;
   }
 
+  /** Returns all expressions that a source task evaluates. */
+  public List<Expression> listRecordExpressions() {
+    List<Expression> expressions = new ArrayList<>(List.of(filter));
+    expressions.addAll(listKeyInputs());
+    for (Aggregate aggregate : aggregates) {
+      expressions.add(aggregate.filter());
+      expressions.addAll(aggregate.listArguments());
+    }
+    return expressions;
+  }
+
   /** Returns every reference to a user-defined function. */
   public List<FunctionReference> listFunctions() {
     List<FunctionReference> functions = new ArrayList<>();
-    collectFunctions(filter, functions);
-    listKeyInputs().forEach(input -> collectFunctions(input, functions));
-    for (Aggregate aggregate : aggregates) {
-      collectFunctions(aggregate.filter(), functions);
-      aggregate.listArguments().forEach(argument -> collectFunctions(argument, functions));
-    }
+    listRecordExpressions().forEach(expression -> collectFunctions(expression, functions));
     for (Accumulator accumulator : layout.accumulators()) {
       if (accumulator instanceof UserAccumulator user) {
         functions.add(user.function());

@@ -19,6 +19,7 @@ final class ConversionOperator implements Operator {
   private final Value parameter;
   private final Value result;
   private final ByteWriter text = new ByteWriter(0);
+  private final EpochReader epochReader = new EpochReader();
 
   ConversionOperator(Operation operation, Value[] arguments, Value result, InputRules rules) {
     this.rules = rules;
@@ -42,10 +43,7 @@ final class ConversionOperator implements Operator {
         trimWhitespace();
         yield null;
       }
-      case CONVERT_EPOCH -> {
-        result.number = EpochNumbers.convertToMillis(source.number);
-        yield null;
-      }
+      case CONVERT_EPOCH -> convertEpoch();
       case PARSE_BOOLEAN_PREFIX -> {
         result.setBoolean(isSourcePrefixOfAny(TRUE_WORDS));
         yield result.isTrue() != isSourcePrefixOfAny(FALSE_WORDS)
@@ -66,6 +64,23 @@ final class ConversionOperator implements Operator {
             : "CAST got text that is neither 'true' nor 'false'";
       }
     };
+  }
+
+  EpochReader getEpochReader() {
+    return epochReader;
+  }
+
+  private @Nullable String convertEpoch() {
+    if (!rules.isAtLeast(InputRules.V4)) {
+      result.number = EpochNumbers.convertToMillis(source.number);
+      return null;
+    }
+    text.clear();
+    DecimalText.writeDecimal(source, 0, text);
+    result.setText(text.getArray(), 0, text.size());
+    return epochReader.readTime(result, null, false) == null
+        ? null
+        : "CAST got a number that is not a time of the years 2000 to 2099 in any unit; write seconds as n * 1000, or set timestamp_unit = 'milliseconds'";
   }
 
   private void trimWhitespace() {

@@ -26,6 +26,7 @@ final class ExpressionProgram {
   private final List<Node> failedNodes = new ArrayList<>();
   private final List<Value> computedValues = new ArrayList<>();
   private final List<TextOperator> textOperators = new ArrayList<>();
+  private final List<EpochReader> epochReaders = new ArrayList<>();
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -85,6 +86,13 @@ final class ExpressionProgram {
       steps[index].run();
     }
     return !failedNodes.isEmpty();
+  }
+
+  void collectEpochCounts(String scope, EpochUnitCheck check) {
+    for (int index = 0; index < epochReaders.size(); index++) {
+      check.addCounts(
+          "CAST to TIMESTAMP number %s of %s".formatted(index + 1, scope), epochReaders.get(index));
+    }
   }
 
   void clearComputedValues() {
@@ -163,7 +171,14 @@ final class ExpressionProgram {
   private Operator bindOperation(Expression.Call call, Value[] arguments, Value result) {
     return switch (call.operation().getGroup()) {
       case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
-      case CONVERSION -> new ConversionOperator(call.operation(), arguments, result, rules);
+      case CONVERSION -> {
+        ConversionOperator operator =
+            new ConversionOperator(call.operation(), arguments, result, rules);
+        if (call.operation() == Operation.CONVERT_EPOCH) {
+          epochReaders.add(operator.getEpochReader());
+        }
+        yield operator;
+      }
       case BLOB -> new BlobOperator(call.operation(), arguments, result);
       case TEXT -> {
         TextOperator operator = new TextOperator(call.operation(), arguments, result);

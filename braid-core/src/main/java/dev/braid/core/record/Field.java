@@ -30,6 +30,8 @@ final class Field {
    */
   final Value value = new Value();
 
+  final EpochReader epochReader = new EpochReader();
+
   /**
    * The ordinal of the JSON type that fits the column without a conversion, or NO_TYPE. An integer
    * needs none while the column is unused.

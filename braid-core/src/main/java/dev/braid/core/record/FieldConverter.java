@@ -104,6 +104,13 @@ final class FieldConverter {
 
   private @Nullable String convertTimestamp(Field field) {
     JsonType actual = field.getJsonType();
+    if (rules.isAtLeast(InputRules.V4) && parseEpochNumber(field)) {
+      String invalidNumber =
+          field.epochReader.readTime(field.value, timestampUnit, actual == JsonType.STRING);
+      return invalidNumber == null
+          ? null
+          : describeFailure(field, "is TIMESTAMP, but got " + invalidNumber);
+    }
     if (actual == JsonType.STRING) {
       return convertTimestampText(field);
     }
@@ -111,6 +118,13 @@ final class FieldConverter {
             || (parseFloor(field.value) && EpochNumbers.convertToMillis(field.value, timestampUnit))
         ? null
         : describeFailure(field, "is TIMESTAMP, but its value exceeds 64 bits");
+  }
+
+  private boolean parseEpochNumber(Field field) {
+    JsonType actual = field.getJsonType();
+    return actual != JsonType.LOGICAL_TIMESTAMP
+        && !(actual == JsonType.STRING && strictTypes)
+        && parseFloor(field.value);
   }
 
   private @Nullable String convertTimestampText(Field field) {

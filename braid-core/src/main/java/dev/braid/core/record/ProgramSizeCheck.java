@@ -1,6 +1,5 @@
 package dev.braid.core.record;
 
-import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.ViewPlan;
 import java.nio.charset.StandardCharsets;
@@ -33,21 +32,12 @@ public final class ProgramSizeCheck {
    */
   public static void checkViews(List<ViewPlan> views, int partitionCount, int workerCount) {
     ProgramSizeCheck check = new ProgramSizeCheck();
-    views.forEach(check::addView);
+    views.forEach(view -> view.listRecordExpressions().forEach(check::addExpression));
     int sourceCount = (partitionCount - 1) / Math.max(1, workerCount) + 1;
     if (check.programBytes > Math.max(MAX_UNCHECKED_BYTES, MAX_WORKER_BYTES / sourceCount)) {
       throw new IllegalArgumentException(
           "the views' expressions take about %d bytes in each of a worker's %d source tasks, but the limit for a worker is %d; replace long OR chains and CASE expressions with IN lists, or add workers"
               .formatted(check.programBytes, sourceCount, MAX_WORKER_BYTES));
-    }
-  }
-
-  private void addView(ViewPlan view) {
-    addExpression(view.filter());
-    view.listKeyInputs().forEach(this::addExpression);
-    for (Aggregate aggregate : view.aggregates()) {
-      addExpression(aggregate.filter());
-      aggregate.listArguments().forEach(this::addExpression);
     }
   }
 

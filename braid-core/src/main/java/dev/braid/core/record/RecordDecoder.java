@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourceColumn;
@@ -38,10 +39,19 @@ final class RecordDecoder {
     topLevelFields = new FieldIndex(List.of(fields), 0, isLenient);
     hasNestedFields = source.columns().stream().anyMatch(column -> !column.path().isEmpty());
     hasRequiredColumn = !source.columns().stream().allMatch(SourceColumn::nullable);
+    for (Field field : fields) {
+      // Otherwise a rejection for all views would depend on whether some view reads the column.
+      if (rules.isAtLeast(InputRules.V4)
+          && field.column.type() == ColumnType.TIMESTAMP
+          && !isOptional(field)) {
+        field.markUsed();
+      }
+    }
     neededFields = selectNeededFields();
     scanner = new JsonScanner(topLevelFields);
     converter =
-        new FieldConverter(source, rules, rules == InputRules.V3 || plan.prefersCompactDates());
+        new FieldConverter(
+            source, rules, rules.isAtLeast(InputRules.V3) || plan.prefersCompactDates());
     envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
   }
 
@@ -91,6 +101,12 @@ final class RecordDecoder {
     }
     isUnmatched = reason == null && !hasRequiredColumn && !topLevelFields.hasPresentField();
     return reason;
+  }
+
+  void collectEpochCounts(EpochUnitCheck check) {
+    for (Field field : fields) {
+      check.addCounts("column " + field.column.name(), field.epochReader);
+    }
   }
 
   void clearValues() {

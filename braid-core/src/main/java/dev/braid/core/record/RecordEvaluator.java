@@ -107,6 +107,12 @@ public final class RecordEvaluator {
     program.clearComputedValues();
   }
 
+  /** Adds the epoch numbers of all records so far. {@code scope} names the plan in a message. */
+  public void collectEpochCounts(String scope, EpochUnitCheck check) {
+    decoder.collectEpochCounts(check);
+    program.collectEpochCounts(scope, check);
+  }
+
   /** Returns whether the last scanned record had a field for the source's {@code column}. */
   boolean hasField(int column) {
     return decoder.hasField(column);

@@ -1,11 +1,16 @@
 package dev.braid.core.record;
 
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.SourceColumn;
+import dev.braid.core.plan.SourcePlan;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a plan on a sample of its input, and describes where the two do not fit. */
@@ -68,6 +73,29 @@ public final class SampleCheck {
         matchedColumns.set(column);
       }
     }
+  }
+
+  /** Returns whether a view detects the unit of a time, so that a sample can refuse the plan. */
+  public static boolean detectsTimeUnits(JobPlan plan) {
+    return plan.views().stream()
+        .flatMap(view -> view.listRecordExpressions().stream())
+        .anyMatch(
+            input -> Expression.containsPart(input, part -> detectsTimeUnit(part, plan.source())));
+  }
+
+  private static boolean detectsTimeUnit(Expression expression, SourcePlan source) {
+    return expression instanceof Expression.ColumnReference column
+        ? source.timestampUnit() == null
+            && source.columns().get(column.index()).type() == ColumnType.TIMESTAMP
+        : expression instanceof Expression.Call call && call.operation() == Operation.CONVERT_EPOCH;
+  }
+
+  /** Returns the reason to refuse the plan, if the sample shows that it would misread times. */
+  public Optional<String> findRefusal() {
+    EpochUnitCheck check = new EpochUnitCheck();
+    sourceProbe.evaluator.collectEpochCounts(sourceProbe.subject, check);
+    viewProbes.forEach(probe -> probe.evaluator.collectEpochCounts(probe.subject, check));
+    return check.findConflict();
   }
 
   /** Returns one sentence for each finding. An empty sample has none. */

@@ -83,7 +83,7 @@ public final class TimestampSpellings {
     }
     // Newer locale data puts a narrow no-break space before AM and PM.
     String text = value.decodeText().replace('\u202F', ' ').trim().toLowerCase(Locale.ROOT);
-    if (rules == InputRules.V3) {
+    if (rules.isAtLeast(InputRules.V3)) {
       // ZonedDateTime writes an offset of zero as "Z", also before the name of a region.
       text = text.replace("z[", "+00[");
     }

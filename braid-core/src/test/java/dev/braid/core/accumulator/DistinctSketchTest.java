@@ -1,6 +1,5 @@
 package dev.braid.core.accumulator;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -83,18 +82,12 @@ class DistinctSketchTest {
   }
 
   @Test
-  void estimateOfAnEarlierReleaseDoesNotFallWhenAValueIsAdded() {
+  void estimateOfAnEarlierReleaseStaysWithinItsErrorWhereItStopsBeingExact() {
     List<byte[]> blobs = createBlobs(10 * 1024);
-    List<Long> increases =
-        IntStream.range(0, 10)
-            .mapToObj(index -> blobs.subList(index * 1024, (index + 1) * 1024))
-            .map(values -> countBlobs(values) - countBlobs(values.subList(0, 1023)))
-            .toList();
-
-    expectFailure(
-        "APPROX_COUNT_DISTINCT can fall slightly in a view of an earlier release",
-        "Expecting all elements",
-        () -> assertThat(increases).allMatch(increase -> increase >= 0));
+    for (int start = 0; start < blobs.size(); start += 1024) {
+      assertThat(countBlobs(blobs.subList(start, start + 1024)))
+          .isCloseTo(1024, withinPercentage(3 * 1.6));
+    }
   }
 
   private long countValues(int valueCount) {

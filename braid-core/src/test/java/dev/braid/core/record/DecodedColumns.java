@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
-/** Decodes records under {@link InputRules#V2}, and formats the columns' values as text. */
+/**
+ * Decodes records, by default under the rules of a new view, and formats the columns' values as
+ * text.
+ */
 final class DecodedColumns {
   static final String INVALID = "invalid";
 
@@ -25,6 +28,11 @@ final class DecodedColumns {
   private final List<Value> values;
 
   DecodedColumns(boolean strictTypes, TimestampUnit unit, SourceColumn... columns) {
+    this(InputRules.V4, strictTypes, unit, columns);
+  }
+
+  DecodedColumns(
+      InputRules rules, boolean strictTypes, TimestampUnit unit, SourceColumn... columns) {
     this.columns = List.of(columns);
     decoder =
         new RecordDecoder(
@@ -32,7 +40,7 @@ final class DecodedColumns {
                 new SourcePlan("s", "k", "t", this.columns, strictTypes, 0, unit),
                 List.of(),
                 List.of()),
-            InputRules.V2);
+            rules);
     values = IntStream.range(0, columns.length).mapToObj(decoder::getColumnValue).toList();
   }
 

@@ -2,19 +2,20 @@ package dev.braid.core.record;
 
 import static dev.braid.core.record.DecodedColumns.INVALID;
 import static dev.braid.core.record.DecodedColumns.createColumn;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.TimestampUnit;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Golden values of version 2 of the input rules. A change here changes what a replay counts. */
+/** Golden values of the input rules. A change here changes what a replay counts. */
 class FieldConverterTest {
   @ParameterizedTest
   @CsvSource(
@@ -67,9 +68,11 @@ class FieldConverterTest {
           BOOLEAN | 1 | invalid
           """)
   void numberIsConvertedWithAndWithoutStrictTypes(ColumnType type, String json, String expected) {
-    DecodedColumns strict = new DecodedColumns(true, null, createColumn("c", type));
+    DecodedColumns lenient =
+        new DecodedColumns(InputRules.V3, false, null, createColumn("c", type));
+    DecodedColumns strict = new DecodedColumns(InputRules.V3, true, null, createColumn("c", type));
 
-    assertThat(decodeValue(type, json)).isEqualTo(expected);
+    assertThat(lenient.decodeRecord("{'c':" + json + "}")).isEqualTo(expected);
     assertThat(
             strict.decodeRecord("{'c':" + json + "}").replaceAll("rejected: column c.*", INVALID))
         .isEqualTo(expected);
@@ -138,8 +141,8 @@ class FieldConverterTest {
     "2027-01-06 13:00 PM, not a valid time",
     "06 Jan 27, not a valid time",
     "12:00:00, not a valid time",
-    "2027, not a valid time",
-    "202701061200, not a valid time",
+    "2027, a date or an epoch number",
+    "202701061200, a date or an epoch number",
     "'', not a valid time"
   })
   void ambiguousOrImpossibleTimeIsInvalid(String text, String expectedCause) {
@@ -164,7 +167,7 @@ class FieldConverterTest {
   })
   void statedUnitReplacesTheDetection(TimestampUnit unit, String json, String expected) {
     DecodedColumns columns =
-        new DecodedColumns(false, unit, createColumn("c", ColumnType.TIMESTAMP));
+        new DecodedColumns(InputRules.V3, false, unit, createColumn("c", ColumnType.TIMESTAMP));
 
     assertThat(columns.decodeRecord("{'c':" + json + "}")).isEqualTo(expected);
   }
@@ -191,15 +194,52 @@ class FieldConverterTest {
     }
   }
 
-  @Test
-  void millisecondsOfEarly1970AreNotReadAsSeconds() {
-    DecodedColumns columns = new DecodedColumns(createColumn("c", ColumnType.TIMESTAMP));
+  @ParameterizedTest
+  @CsvSource({",", "SECONDS,", "MILLISECONDS,", "MICROSECONDS,", "NANOSECONDS,"})
+  void compactDateIsNeverAnEpochNumberInANewView(TimestampUnit unit) {
+    DecodedColumns columns =
+        new DecodedColumns(false, unit, createColumn("c", ColumnType.TIMESTAMP));
 
-    expectFailure(
-        "Milliseconds of early 1970 are read as seconds",
-        "2001-09-09",
-        () ->
-            assertThat(columns.decodeRecord("{'c':1000000000}")).isEqualTo("1970-01-12T13:46:40Z"));
+    assertThat(columns.decodeRecord("{'c':'20270106'}")).isEqualTo("2027-01-06T00:00:00Z");
+    assertThat(columns.decodeRecord("{'c':'20270106122000'}")).isEqualTo("2027-01-06T12:20:00Z");
+    assertThat(columns.decodeRecord("{'c':'20270106122000.5'}"))
+        .isEqualTo("2027-01-06T12:20:00.500Z");
+    assertThat(columns.decodeRecord("{'c':20270106}"))
+        .isEqualTo(unit == null ? "2027-01-06T00:00:00Z" : INVALID);
+    assertThat(columns.decodeRecord("{'c':20270106122000}"))
+        .isEqualTo(unit == null ? "2027-01-06T12:20:00Z" : INVALID);
+    for (String text : List.of("2027", "202701", "20270230", "202701061220", "20270106122000123")) {
+      assertThat(columns.decodeRecord("{'c':'" + text + "'}")).as(text).isEqualTo(INVALID);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", 946684799, invalid",
+    ", 946684800, 2000-01-01T00:00:00Z",
+    ", 1000000000, 2001-09-09T01:46:40Z",
+    ", 1799236800.25, 2027-01-06T12:00:00.250Z",
+    ", 1799236800123999, 2027-01-06T12:00:00.123Z",
+    ", 4102444800, invalid",
+    ", 5000, invalid",
+    ", -86400, invalid",
+    ", 0, 1970-01-01T00:00:00Z",
+    ", 631152000000, 1990-01-01T00:00:00Z",
+    ", -315619200000, 1960-01-01T00:00:00Z",
+    ", 631152000000000, invalid",
+    "MILLISECONDS, 1000000000, 1970-01-12T13:46:40Z",
+    "MILLISECONDS, 2027, 1970-01-01T00:00:02.027Z",
+    "SECONDS, 946684799, 1999-12-31T23:59:59Z",
+    "SECONDS, \"60\", 1970-01-01T00:01:00Z",
+    "SECONDS, 2027010612, 2034-03-26T18:30:12Z",
+    "SECONDS, 9223372036854775807, invalid"
+  })
+  void newViewReadsATimeOf1970OnlyWithAStatedUnit(
+      TimestampUnit unit, String json, String expected) {
+    DecodedColumns columns =
+        new DecodedColumns(false, unit, createColumn("c", ColumnType.TIMESTAMP));
+
+    assertThat(columns.decodeRecord("{'c':" + json + "}")).isEqualTo(expected);
   }
 
   private static String decodeValue(ColumnType type, String json) {

@@ -164,6 +164,7 @@ final class JobSubmitter {
     }
     InputTopic input = topics.describeInputTopic(request.plan().source());
     ProgramSizeCheck.checkViews(request.plan().views(), input.startOffsets().size(), workerCount);
+    TimeUnitCheck.checkNewViews(request.plan().source(), request.plan().views(), input, topics);
     List<ResultTopic> results =
         List.copyOf(
             prepareResultTopics(request.plan(), request.plan().sinks(), input, cluster).values());
@@ -215,6 +216,7 @@ final class JobSubmitter {
                 .formatted(change.source().topic(), job.name()));
       }
       startOffsets = input.startOffsets();
+      TimeUnitCheck.checkNewViews(change.source(), change.addedViews(), input, topics);
       checkAddedViewSize(
           change.addedViews(), startOffsets.size(), cluster.status().countActiveWorkers());
       for (JobStatus status : cluster.jobs()) {

@@ -93,6 +93,18 @@ class IrregularRecordsIT {
         .containsPattern("recent +30000");
   }
 
+  @Test
+  void secondsBesideNumbersOfNoUnitAreRefusedAtSubmission() throws Exception {
+    topics.createTopic("early-times", 1);
+    topics.sendValues("early-times", 0, List.of("{\"ts\":900000000}", "{\"ts\":1000000000}"));
+    Files.writeString(
+        braid.directory().resolve("early.sql"), JOB_TEXT.replace("payments", "early-times"));
+
+    assertThat(braid.runCommand("submit", "early.sql").errors())
+        .contains("topic 'early-times', column ts mixes", "timestamp_unit");
+    assertThat(braid.runCommand("status").expectSuccess()).doesNotContain("early");
+  }
+
   private void sendRecords(int partition) throws Exception {
     topics.sendValues(
         "payments",

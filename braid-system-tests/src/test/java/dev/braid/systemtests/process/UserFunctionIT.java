@@ -120,7 +120,7 @@ class UserFunctionIT {
             {"ts":%s,"item_id":"item-%s","status":"%s","quantity":%s,"price":%s.%s,\
             "customer":{"id":"c-%s","address":{"country":"%s"}}}"""
                 .formatted(
-                    random.nextInt(1000),
+                    1_799_238_000_000L + random.nextInt(1000),
                     random.nextBoolean() ? 0 : random.nextInt(200),
                     random.nextBoolean() ? "paid" : "refunded",
                     random.nextInt(5),

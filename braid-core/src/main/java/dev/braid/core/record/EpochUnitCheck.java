@@ -1,0 +1,44 @@
+package dev.braid.core.record;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds a column or a CAST whose numbers contradict the detection of seconds. Milliseconds of early
+ * 1970 look like seconds of this century, and only the other records can reveal that.
+ */
+public final class EpochUnitCheck {
+  /** Fewer numbers of an unknown unit are outliers, which say nothing about the other numbers. */
+  private static final int MAX_SECONDS_PER_UNKNOWN_NUMBER = 100;
+
+  private record Counts(long secondsCount, long unknownUnitCount) {
+    Counts addCounts(Counts other) {
+      return new Counts(
+          secondsCount + other.secondsCount, unknownUnitCount + other.unknownUnitCount);
+    }
+  }
+
+  private final Map<String, Counts> countsBySubject = new LinkedHashMap<>();
+
+  /** Returns the reason to refuse the job, if there is one. */
+  public Optional<String> findConflict() {
+    for (Map.Entry<String, Counts> entry : countsBySubject.entrySet()) {
+      Counts counts = entry.getValue();
+      if (counts.secondsCount > 0
+          && counts.secondsCount <= MAX_SECONDS_PER_UNKNOWN_NUMBER * counts.unknownUnitCount) {
+        return Optional.of(
+            "%s mixes numbers that look like epoch seconds with numbers that fit no unit; set the source's timestamp_unit, and write seconds in a CAST as n * 1000"
+                .formatted(entry.getKey()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  void addCounts(String subject, EpochReader reader) {
+    countsBySubject.merge(
+        subject,
+        new Counts(reader.getSecondsCount(), reader.getUnknownUnitCount()),
+        Counts::addCounts);
+  }
+}
