@@ -2,7 +2,6 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
-import dev.braid.base.bytes.ByteReader;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.TaskAssignment;
@@ -16,6 +15,9 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.SourceMetadata;
+import dev.braid.core.metadata.SourceOffsets;
 import dev.braid.simulation.checker.LocalRecoveryChecker;
 import dev.braid.simulation.cluster.TaskObserver;
 import dev.braid.simulation.cluster.TaskRegistry;
@@ -241,18 +243,15 @@ public final class TaskMonitor implements TaskObserver {
             checkpoint.isNewest()
                 ? "restore of the newest checkpoint"
                 : "fallback to an older checkpoint");
-    if (task.kind() == TaskKind.SOURCE && hasEmitLimit(checkpoint)) {
+    if (task.kind() == TaskKind.SOURCE && hasEmitLimit(task, checkpoint)) {
       context.coverage().countPath("restore of an emit limit");
     }
   }
 
-  /** A source's metadata starts with its format version, position, trim offset and emit limit. */
-  private static boolean hasEmitLimit(RestoredCheckpoint checkpoint) {
-    ByteReader metadata = new ByteReader(checkpoint.metadata());
-    metadata.readByte();
-    metadata.readVarLong();
-    metadata.readVarLong();
-    return metadata.readVarLong() != Long.MAX_VALUE;
+  private boolean hasEmitLimit(TaskId source, RestoredCheckpoint checkpoint) {
+    return MetadataCodec.decodeMetadata(checkpoint.metadata(), simulation.getTopology(), source)
+            instanceof SourceMetadata metadata
+        && metadata.offsets().emitLimit() != SourceOffsets.NO_EMIT_LIMIT;
   }
 
   private void handleStatistics(WorkerLoop loop, TaskStatistics statistics) {

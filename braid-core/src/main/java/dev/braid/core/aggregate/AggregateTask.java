@@ -1,7 +1,6 @@
 package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.DeltaFrame;
@@ -15,6 +14,7 @@ import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.OwnerMetadata;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
@@ -28,7 +28,7 @@ import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     JobPlan plan = context.getTopology().plan();
     int view = context.getId().stage();
     OwnedRowLayout layout = OwnedRowLayout.of(plan, view);
-    Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
+    OwnerMetadata metadata = (OwnerMetadata) Checkpointer.restoreMetadata(context, store);
+    boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     this.context = context;
     this.slots =
         new Slots(
@@ -81,13 +82,21 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         plan.views()
             .get(view)
             .findExpiringWindow()
-            .map(window -> new WindowExpiry(context, store, slots, this, window, metadata))
+            .map(
+                window ->
+                    new WindowExpiry(
+                        context,
+                        store,
+                        slots,
+                        this,
+                        window,
+                        Objects.requireNonNull(metadata.expiry())))
             .orElse(null);
     this.snapshots =
         new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
-    this.deltas = new DeltaReceiver(context, store, metadata, this::applyEntries);
-    slots.restoreFrom(metadata);
+    this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
+    slots.restoreFrom(metadata.slots());
     slots.applyResets(context.getTopology().repairs());
     this.partialInput =
         new PartialInput(
@@ -99,7 +108,15 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         Arrays.stream(sinks).mapToObj(partialInput::addClaimBarrier).toArray(ClaimBarrier[]::new);
     this.outputs = new SinkOutput[sinks.length];
     Arrays.setAll(
-        outputs, mark -> new SinkOutput(context, store, ownedRows, sinks[mark], mark, metadata));
+        outputs,
+        mark ->
+            new SinkOutput(
+                context,
+                store,
+                ownedRows,
+                sinks[mark],
+                mark,
+                metadata.sinks().stream().skip(mark).findFirst()));
     this.lostInput = new LostInputBarrier(context, deltas, outputs);
     this.checkpointer = new Checkpointer(context, store, this);
     this.pages =
@@ -107,10 +124,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
-    this.restoredCursors = metadata.isPresent() ? deltas.copyCursors() : new long[0];
+    this.restoredCursors = hasCheckpoint ? deltas.copyCursors() : new long[0];
     // The epochs after a backup may have published rows that lack other events than it does.
     // A crash skips an epoch too, so only a checkpoint that precedes a gap counts as a backup.
-    if (metadata.isPresent()
+    if (hasCheckpoint
         && !store.isRestoredFromPredecessor()
         && partialInput.getRestoredGapCount() < context.getTopology().repairs().gaps().size()
         && context.getTopology().repairs().mayCheckpointsDiverge(context.getId())) {
@@ -347,18 +364,15 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
-  public void captureMetadata(ByteWriter metadata) {
+  public OwnerMetadata captureMetadata() {
     hasUncapturedReset = false;
-    if (expiry != null) {
-      expiry.captureMetadata(metadata);
-    }
-    deltas.captureMetadata(metadata);
-    slots.captureMetadata(metadata);
-    partialInput.captureMetadata(metadata);
-    // These stay last, because a sink that is added later appends its section.
-    for (SinkOutput output : outputs) {
-      output.captureMetadata(metadata);
-    }
+    return new OwnerMetadata(
+        deltas.captureCursors(),
+        slots.captureState(),
+        partialInput.captureStamps(),
+        partialInput.captureMarkers(),
+        expiry == null ? null : expiry.captureState(),
+        Arrays.stream(outputs).map(SinkOutput::captureState).toList());
   }
 
   @Override

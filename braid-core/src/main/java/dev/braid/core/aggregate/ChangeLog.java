@@ -1,7 +1,8 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.metadata.StoredChangeLog;
+import dev.braid.core.metadata.StoredChangeLog.Change;
+import dev.braid.core.metadata.StoredChangeLog.ForgottenStamp;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.TaskSettings;
@@ -10,8 +11,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -32,12 +33,6 @@ final class ChangeLog {
   private static final int MAX_KEY_COUNT = 1024;
 
   private static final int MAX_KEY_BYTES = 64 << 10;
-
-  /** Earlier metadata has one forgotten stamp, which becomes the default of all owners. */
-  private static final int OWNER_STAMPS_VERSION = 4;
-
-  /** The last change of a key. */
-  private record Change(byte[] key, long stamp) {}
 
   private final int maxKeyCount;
 
@@ -61,15 +56,14 @@ final class ChangeLog {
       TaskSettings settings,
       KeyRouter router,
       RandomGenerator random,
-      Optional<ByteReader> metadata,
-      int metadataVersion) {
+      StoredChangeLog stored) {
     this.router = router;
     maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
     lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
     stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
     // With a random start, checkStamp can tell this epoch's stamps from another cluster's.
     lastStamp += random.nextLong(1L << (CHANGE_BITS - 1));
-    metadata.ifPresent(fields -> restoreFrom(fields, metadataVersion));
+    restoreFrom(stored);
   }
 
   /** Throws if an owner has a {@code coveredStamp} that would hide this epoch's next changes. */
@@ -115,29 +109,21 @@ final class ChangeLog {
     keyBytes = changes.values().stream().mapToInt(change -> change.key().length).sum();
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeVarLong(forgottenStamps.defaultReturnValue());
-    metadata.writeVarLong(forgottenStamps.size());
-    for (Int2LongMap.Entry forgotten : forgottenStamps.int2LongEntrySet()) {
-      metadata.writeVarLong(forgotten.getIntKey());
-      metadata.writeVarLong(forgotten.getLongValue());
-    }
-    metadata.writeVarLong(changes.size());
-    for (Change change : changes.values()) {
-      metadata.writeSizedBytes(change.key(), 0, change.key().length);
-      metadata.writeVarLong(change.stamp());
-    }
+  StoredChangeLog captureState() {
+    return new StoredChangeLog(
+        forgottenStamps.defaultReturnValue(),
+        forgottenStamps.int2LongEntrySet().stream()
+            .map(entry -> new ForgottenStamp(entry.getIntKey(), entry.getLongValue()))
+            .toList(),
+        List.copyOf(changes.values()));
   }
 
-  private void restoreFrom(ByteReader metadata, int metadataVersion) {
-    forgottenStamps.defaultReturnValue(metadata.readVarLong());
-    int ownerCount = metadataVersion >= OWNER_STAMPS_VERSION ? metadata.readCount() : 0;
-    for (int remaining = ownerCount; remaining > 0; remaining--) {
-      forgottenStamps.put(metadata.readVarInt(), metadata.readVarLong());
+  private void restoreFrom(StoredChangeLog stored) {
+    forgottenStamps.defaultReturnValue(stored.defaultForgottenStamp());
+    for (ForgottenStamp forgotten : stored.forgottenStamps()) {
+      forgottenStamps.put(forgotten.ownerIndex(), forgotten.stamp());
     }
-    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
-      addChange(new Change(metadata.readSizedBytes(), metadata.readVarLong()));
-    }
+    stored.changes().forEach(this::addChange);
   }
 
   private void addChange(Change change) {

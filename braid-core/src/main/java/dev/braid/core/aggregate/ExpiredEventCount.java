@@ -1,15 +1,11 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.metadata.StoredExpiredCounts;
 import dev.braid.core.plan.WindowPlan;
-import dev.braid.core.task.Checkpointer;
 import dev.braid.state.Horizon;
-import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -23,12 +19,10 @@ import java.util.OptionalLong;
  * last rows included from those that it replays.
  */
 final class ExpiredEventCount {
-  private static final long UNKNOWN = -1;
+  private static final long UNKNOWN = StoredExpiredCounts.UNKNOWN;
 
   /** Bounds the heap and the checkpoint metadata that {@link #ownWindowCounts} takes. */
   private static final int MAX_WINDOW_COUNT = 4096;
-
-  private static final int MERGED_WINDOWS_VERSION = 4;
 
   private final Slots slots;
   private final WindowPlan window;
@@ -64,39 +58,29 @@ final class ExpiredEventCount {
    */
   private final WindowCounts provisionalCounts;
 
-  ExpiredEventCount(
-      TaskStore store, Slots slots, WindowPlan window, int fanOut, Optional<ByteReader> metadata) {
-    Optional<ByteReader> backupFields = ExpiryReplication.selectBackupFields(store, metadata);
+  ExpiredEventCount(Slots slots, WindowPlan window, int fanOut, StoredExpiredCounts stored) {
     this.slots = slots;
     this.window = window;
-    ownCount =
-        backupFields
-            .map(ByteReader::readSignedVarLong)
-            .or(() -> metadata.map(ByteReader::readVarLong))
-            .orElse(0L);
-    includedCounts = metadata.map(ByteReader::readSizedWords).orElse(new long[fanOut]);
-    ownIncludedCount =
-        backupFields.map(ByteReader::readSignedVarLong).orElse(metadata.isEmpty() ? 0 : UNKNOWN);
+    ownCount = stored.ownCount();
+    includedCounts = stored.includedCounts().clone();
+    ownIncludedCount = stored.ownIncludedCount();
     ownWindowCounts = new WindowCounts(window, 1);
-    backupFields.ifPresent(ownWindowCounts::restoreFrom);
+    ownWindowCounts.restoreFrom(stored.ownWindowCounts());
     provisionalCounts = new WindowCounts(window, 1);
-    backupFields.ifPresent(provisionalCounts::restoreFrom);
-    mergedEndMillis =
-        metadata
-            .filter(unused -> Checkpointer.getMetadataVersion(store) >= MERGED_WINDOWS_VERSION)
-            .map(ByteReader::readSignedVarLong)
-            .orElse(Horizon.NO_TIME);
+    provisionalCounts.restoreFrom(stored.provisionalCounts());
+    mergedEndMillis = stored.mergedEndMillis();
     partialCounts = new long[fanOut];
     Arrays.fill(partialCounts, UNKNOWN);
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeSignedVarLong(ownCount);
-    metadata.writeSizedWords(includedCounts);
-    metadata.writeSignedVarLong(ownIncludedCount);
-    ownWindowCounts.writeTo(metadata);
-    provisionalCounts.writeTo(metadata);
-    metadata.writeSignedVarLong(mergedEndMillis);
+  StoredExpiredCounts captureState() {
+    return new StoredExpiredCounts(
+        ownCount,
+        includedCounts.clone(),
+        ownIncludedCount,
+        ownWindowCounts.captureState(),
+        provisionalCounts.captureState(),
+        mergedEndMillis);
   }
 
   /** Starts from zero, without the events that are replayed until {@link #finishReplay}. */

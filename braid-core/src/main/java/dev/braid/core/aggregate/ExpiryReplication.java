@@ -1,14 +1,13 @@
 package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryBackup.Version;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.task.Checkpointer;
+import dev.braid.core.metadata.StoredResultState;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * journal/rebuilding-expiry.md.
  */
 final class ExpiryReplication {
-  private static final int BACKUP_METADATA_VERSION = 3;
 
   /** An owner without any sign of a backup waits this long for a first report (P3). */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -63,25 +61,16 @@ final class ExpiryReplication {
       TaskStore store,
       ExpiredEventCount expiredCount,
       ResultLossDetector lossDetector,
-      Optional<ByteReader> metadata) {
+      boolean wasRestoring) {
     this.context = context;
     this.expiredCount = expiredCount;
     this.lossDetector = lossDetector;
     rebuildCount = context.getTopology().repairs().countRebuilds(context.getId());
-    hasCheckpoint = metadata.isPresent();
+    hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     fanOut = context.getTopology().parallelism().fanOut();
     sinkCount =
         OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length;
-    isRestoring =
-        selectBackupFields(store, metadata)
-            .map(ByteReader::readBoolean)
-            .orElse(metadata.isEmpty() && rebuildCount > 0);
-  }
-
-  /** Returns {@code metadata} if its format has the fields for backups. */
-  static Optional<ByteReader> selectBackupFields(TaskStore store, Optional<ByteReader> metadata) {
-    return metadata.filter(
-        unused -> Checkpointer.getMetadataVersion(store) >= BACKUP_METADATA_VERSION);
+    isRestoring = wasRestoring || (!hasCheckpoint && rebuildCount > 0);
   }
 
   /** {@code sealedMillis} is that of the restored checkpoint. */
@@ -92,8 +81,8 @@ final class ExpiryReplication {
     }
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeBoolean(isRestoring);
+  boolean isRebuildPending() {
+    return isRestoring;
   }
 
   /**
@@ -216,7 +205,7 @@ final class ExpiryReplication {
     }
     byte[] resultState = newest.orElseThrow().resultState();
     if (resultState.length > 0) {
-      lossDetector.restoreState(new ByteReader(resultState));
+      lossDetector.restoreState(StoredResultState.readFrom(new ByteReader(resultState)));
     }
     if (precedesSink
         && effectiveMillis < backupMillis

@@ -1,5 +1,6 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.core.metadata.StoredMarkers.Entry;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -13,9 +14,6 @@ import java.util.List;
 final class MarkerSet {
   /** In place of a key's hash, this marks every key. */
   static final long ALL_KEYS = Long.MIN_VALUE;
-
-  /** The key's slot may lack events of {@code partition} that lie before {@code endOffset}. */
-  record Entry(long keyHash, int partition, long endOffset) {}
 
   private final Long2ObjectMap<Int2LongMap> endOffsetsByKey = new Long2ObjectOpenHashMap<>(0);
   private int entryCount;

@@ -1,11 +1,12 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.core.aggregate.MarkerSet.Entry;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.metadata.StoredMarkers;
+import dev.braid.core.metadata.StoredMarkers.Entry;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.metadata.StoredPartialExpiry;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
 import dev.braid.core.task.Checkpointer;
@@ -12,7 +11,6 @@ import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** A partial task's copy of each owner's horizon, and the number of its events below it (R13). */
@@ -40,26 +38,25 @@ final class PartialExpiry {
       WindowPlan window,
       int edgeCount,
       LongSupplier progressMillis,
-      Optional<ByteReader> metadata) {
-    long[] noHorizons = new long[edgeCount];
-    Arrays.fill(noHorizons, Horizon.NO_TIME);
+      StoredPartialExpiry stored) {
     this.store = store;
     this.progressMillis = progressMillis;
     windowEnd = WindowKey.createEndParser(window);
-    appliedHorizons = metadata.map(ByteReader::readSizedWords).orElse(noHorizons);
-    discardedCounts = metadata.map(ByteReader::readSizedWords).orElse(new long[edgeCount]);
+    appliedHorizons = stored.horizons().clone();
+    discardedCounts = stored.discardedCounts().clone();
     reportedHorizons = appliedHorizons.clone();
     eventCounts = new WindowCounts(window, edgeCount);
-    ResidentRowMigration.selectLazyRowFields(store, metadata).ifPresent(eventCounts::restoreFrom);
-    backups = new StoredExpiryBackups(context, store, edgeCount, metadata);
+    eventCounts.restoreFrom(stored.eventCounts());
+    backups = new StoredExpiryBackups(context, store, stored.backups());
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeSizedWords(appliedHorizons);
-    metadata.writeSizedWords(discardedCounts);
-    eventCounts.writeTo(metadata);
-    backups.captureMetadata(metadata);
+  StoredPartialExpiry captureState() {
     hasUnconfirmedCheckpoint = true;
+    return new StoredPartialExpiry(
+        appliedHorizons.clone(),
+        discardedCounts.clone(),
+        eventCounts.captureState(),
+        backups.captureState());
   }
 
   void handleConfirmation() {

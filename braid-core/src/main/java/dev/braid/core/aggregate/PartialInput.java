@@ -1,7 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryBackup;
@@ -13,8 +11,9 @@ import dev.braid.core.edge.InputAllowance;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.OwnerMetadata;
+import dev.braid.core.metadata.StoredMarkers;
 import dev.braid.core.plan.RowLayout;
-import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
@@ -25,7 +24,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +89,7 @@ final class PartialInput implements RowReceiver.Listener {
       SnapshotBarrier snapshots,
       @Nullable WindowExpiry expiry,
       OwnedRows.ChangeListener listener,
-      Optional<ByteReader> metadata) {
+      OwnerMetadata metadata) {
     this.context = context;
     this.store = store;
     this.allowance = new InputAllowance(store::isFull);
@@ -110,14 +108,12 @@ final class PartialInput implements RowReceiver.Listener {
     this.reportedEpochs = new int[candidates.size()];
     this.closeNanos = new long[candidates.size()];
     this.coveredCursors = new long[candidates.size()][];
-    this.coveredStamps =
-        ResidentRowMigration.selectLazyRowFields(store, metadata)
-            .map(ByteReader::readSizedWords)
-            .orElse(new long[candidates.size()]);
+    this.coveredStamps = metadata.coveredStamps().clone();
     this.markers = new OutstandingMarkers(context.getTopology(), context.getId());
     this.completeThrough = new CompleteThroughTimes(context, deltas, markers);
-    if (Checkpointer.getMetadataVersion(store) >= StoredMarkers.FIRST_VERSION) {
-      metadata.map(StoredMarkers::readFrom).ifPresent(markers::restoreFrom);
+    StoredMarkers storedMarkers = metadata.markers();
+    if (storedMarkers != null) {
+      markers.restoreFrom(storedMarkers);
     } else {
       markers.markEarlierInput(deltas.copyCursors(), context.getTopology());
     }
@@ -204,10 +200,13 @@ final class PartialInput implements RowReceiver.Listener {
     return false;
   }
 
-  void captureMetadata(ByteWriter metadata) {
+  long[] captureStamps() {
     uncapturedCandidates.clear();
-    metadata.writeSizedWords(coveredStamps);
-    markers.captureMarkers().writeTo(metadata);
+    return coveredStamps.clone();
+  }
+
+  StoredMarkers captureMarkers() {
+    return markers.captureMarkers();
   }
 
   @Override

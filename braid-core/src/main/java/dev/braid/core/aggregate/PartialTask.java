@@ -1,7 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
@@ -16,6 +14,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.PartialMetadata;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Checkpointer;
@@ -27,7 +26,7 @@ import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +58,12 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     this.layout = PartialRowLayout.of(context.getTopology().plan(), context.getId().stage());
     this.table = store.getLazyTable();
     this.deltaBuffer = new long[layout.getWidth()];
-    Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
+    PartialMetadata metadata = (PartialMetadata) Checkpointer.restoreMetadata(context, store);
     this.deltas =
         new DeltaReceiver(
             context,
             store,
-            metadata,
+            metadata.cursors(),
             (partition, entries) ->
                 EntryCodec.readEntries(entries, layout.view(), this::applyDelta));
     this.expiry =
@@ -77,7 +76,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
                         window,
                         ownerIds.size(),
                         deltas::getProgressMillis,
-                        metadata))
+                        Objects.requireNonNull(metadata.expiry())))
             .orElse(null);
     this.changes =
         new ChangeLog(
@@ -85,10 +84,8 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context.getSettings(),
             context.getRouter(),
             context.getServices().random(),
-            ResidentRowMigration.selectLazyRowFields(store, metadata),
-            Checkpointer.getMetadataVersion(store));
-    // The metadata of earlier releases ends with the change log.
-    if (metadata.filter(ByteReader::hasRemaining).map(ByteReader::readBoolean).orElse(false)) {
+            metadata.changeLog());
+    if (metadata.mayPrecedeLostState()) {
       deltas.resumeReplay();
     }
     this.output =
@@ -204,13 +201,12 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   }
 
   @Override
-  public void captureMetadata(ByteWriter metadata) {
-    deltas.captureMetadata(metadata);
-    if (expiry != null) {
-      expiry.captureMetadata(metadata);
-    }
-    changes.captureMetadata(metadata);
-    metadata.writeBoolean(deltas.mayPrecedeLostState());
+  public PartialMetadata captureMetadata() {
+    return new PartialMetadata(
+        deltas.captureCursors(),
+        changes.captureState(),
+        deltas.mayPrecedeLostState(),
+        expiry == null ? null : expiry.captureState());
   }
 
   @Override

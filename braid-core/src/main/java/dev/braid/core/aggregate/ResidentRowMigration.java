@@ -1,27 +1,16 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
-import dev.braid.core.task.Checkpointer;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
-import java.util.Optional;
 
 /** Moves the rows of split keys out of the resident table, where earlier releases stored them. */
 final class ResidentRowMigration {
-  /** From this metadata version on, the rows of split keys are in the lazy table. */
-  private static final int LAZY_SPLIT_ROWS_VERSION = 3;
 
   private ResidentRowMigration() {}
-
-  /** Returns {@code metadata} if it has the fields that describe split rows in the lazy table. */
-  static Optional<ByteReader> selectLazyRowFields(TaskStore store, Optional<ByteReader> metadata) {
-    return metadata.filter(
-        unused -> Checkpointer.getMetadataVersion(store) >= LAZY_SPLIT_ROWS_VERSION);
-  }
 
   /** Empties the table, whose rows hold {@code valueCount} values of {@code layout} each. */
   static void drainRows(

@@ -1,23 +1,22 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.aggregate.WindowOffsets.Entry;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.task.Checkpointer;
+import dev.braid.core.metadata.StoredResultState;
+import dev.braid.core.metadata.StoredResultState.Entry;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
-import dev.braid.state.TaskStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -31,8 +30,6 @@ import org.slf4j.LoggerFactory;
 final class ResultLossDetector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultLossDetector.class);
 
-  private static final int FIRST_METADATA_VERSION = 4;
-
   private record SinkPartition(int sink, int partition) {}
 
   private final TaskContext context;
@@ -41,11 +38,6 @@ final class ResultLossDetector {
 
   ResultLossDetector(TaskContext context) {
     this.context = context;
-  }
-
-  /** Returns whether the format of the checkpoint that {@code store} restored has this state. */
-  static boolean hasStoredState(TaskStore store) {
-    return Checkpointer.getMetadataVersion(store) >= FIRST_METADATA_VERSION;
   }
 
   /** Returns the losses that the operator has yet to accept. */
@@ -115,34 +107,33 @@ final class ResultLossDetector {
             .toArray());
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    writeState(metadata, offsets -> offsets.writeAllEntries(metadata));
+  StoredResultState captureState() {
+    return describeState(WindowOffsets::listEntries);
   }
 
   /** Returns what an owner that is rebuilt with {@code horizonMillis} needs of this state. */
   byte[] createBackup(long horizonMillis) {
     ByteWriter writer = new ByteWriter();
-    writeState(writer, offsets -> offsets.writeSummary(horizonMillis, writer));
+    describeState(offsets -> offsets.summarizeEntries(horizonMillis)).writeTo(writer);
     return writer.toByteArray();
   }
 
   /** Adds the state that a checkpoint or a backup holds. */
-  void restoreState(ByteReader reader) {
-    addLosses(ResultLoss.readList(reader));
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      getOffsets(reader.readVarInt(), reader.readVarInt()).readEntries(reader);
+  void restoreState(StoredResultState stored) {
+    addLosses(stored.losses());
+    for (StoredResultState.Partition partition : stored.partitions()) {
+      partition.entries().forEach(getOffsets(partition.sink(), partition.partition())::addEntry);
     }
   }
 
-  private void writeState(ByteWriter writer, Consumer<WindowOffsets> offsetsWriter) {
-    ResultLoss.writeList(losses, writer);
-    writer.writeVarLong(offsetsByPartition.size());
+  private StoredResultState describeState(Function<WindowOffsets, List<Entry>> entrySelector) {
+    List<StoredResultState.Partition> partitions = new ArrayList<>();
     offsetsByPartition.forEach(
-        (key, offsets) -> {
-          writer.writeVarLong(key.sink());
-          writer.writeVarLong(key.partition());
-          offsetsWriter.accept(offsets);
-        });
+        (key, offsets) ->
+            partitions.add(
+                new StoredResultState.Partition(
+                    key.sink(), key.partition(), entrySelector.apply(offsets))));
+    return new StoredResultState(losses, partitions);
   }
 
   private void addLosses(List<ResultLoss> added) {

@@ -1,9 +1,7 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.metadata.StoredExpiry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,8 +9,6 @@ import java.util.function.LongSupplier;
  * window in the future, or a horizon that waits, can keep a row for longer than the topic does.
  */
 final class RowWriteTimes {
-  /** The first version of the checkpoint metadata that has these times. */
-  static final int FIRST_VERSION = 4;
 
   private static final int MAX_ENTRY_COUNT = 64;
 
@@ -23,18 +19,14 @@ final class RowWriteTimes {
   private final LongArrayList endMillis;
   private final LongArrayList writeMillis;
 
-  RowWriteTimes(LongSupplier completeThroughMillis, Optional<ByteReader> metadata) {
+  RowWriteTimes(LongSupplier completeThroughMillis, StoredExpiry.WriteTimes stored) {
     this.completeThroughMillis = completeThroughMillis;
-    endMillis =
-        new LongArrayList(
-            metadata.map(ByteReader::readSizedWords).orElse(new long[] {Long.MIN_VALUE}));
-    writeMillis =
-        new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[] {0}));
+    endMillis = new LongArrayList(stored.endMillis());
+    writeMillis = new LongArrayList(stored.writeMillis());
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeSizedWords(endMillis.toLongArray());
-    metadata.writeSizedWords(writeMillis.toLongArray());
+  StoredExpiry.WriteTimes captureState() {
+    return new StoredExpiry.WriteTimes(endMillis.toLongArray(), writeMillis.toLongArray());
   }
 
   /** Records a change of a row whose window ends at {@code windowEndMillis}. */

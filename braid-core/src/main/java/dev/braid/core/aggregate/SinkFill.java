@@ -1,7 +1,6 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.metadata.StoredSink;
 import dev.braid.core.read.PageServer;
 import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
@@ -55,17 +54,17 @@ final class SinkFill {
       TaskStore store,
       OwnedRows ownedRows,
       OwnedRows.ChangeListener output,
-      Optional<ByteReader> metadata) {
+      Optional<StoredSink.Fill> metadata) {
     this.table = store.getLazyTable();
     this.ownedRows = ownedRows;
     this.output = output;
-    position = metadata.map(ByteReader::readLong).orElse(RowPage.START);
-    long storedLimit = metadata.map(ByteReader::readLong).orElse(RowPage.START);
+    position = metadata.map(StoredSink.Fill::position).orElse(RowPage.START);
+    long storedLimit = metadata.map(StoredSink.Fill::limit).orElse(RowPage.START);
     WindowExpiry expiry = ownedRows.getExpiry();
     omittedEndMillis =
         expiry == null
             ? Horizon.NO_TIME
-            : metadata.map(ByteReader::readLong).orElse(expiry.getHorizonMillis());
+            : metadata.map(StoredSink.Fill::omittedEndMillis).orElse(expiry.getHorizonMillis());
     // A later checkpoint that is corrupt, or that a rebuild or a backup has replaced, may have held
     // any limit.
     requestedLimit = store.isRestoredFromPredecessor() ? storedLimit : RowPage.END;
@@ -97,13 +96,9 @@ final class SinkFill {
     return requestedLimit > retainedLimit;
   }
 
-  void captureMetadata(ByteWriter metadata) {
+  StoredSink.Fill captureState() {
     capturedLimit = requestedLimit;
-    metadata.writeLong(position);
-    metadata.writeLong(capturedLimit);
-    if (ownedRows.getExpiry() != null) {
-      metadata.writeLong(omittedEndMillis);
-    }
+    return new StoredSink.Fill(position, capturedLimit, omittedEndMillis);
   }
 
   void handleConfirmation() {

@@ -1,6 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
@@ -17,13 +16,16 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
-import dev.braid.core.task.Checkpointer;
+import dev.braid.core.metadata.KeyList;
+import dev.braid.core.metadata.StoredSink;
+import dev.braid.core.metadata.StoredSinkEdge;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -107,7 +109,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private boolean isCheckRequired;
 
   /**
-   * Restores the unconfirmed keys from {@code checkpoint}, or starts at the result topic's start
+   * Restores the unconfirmed keys from {@code metadata}, or starts at the result topic's start
    * offsets.
    */
   SinkOutput(
@@ -116,11 +118,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
       OwnedRows ownedRows,
       int sink,
       int mark,
-      Optional<ByteReader> checkpoint) {
+      Optional<StoredSink> metadata) {
     boolean isAddedLater = context.getTopology().plan().sinks().get(sink).addedLater();
-    // A checkpoint from before the sink was added ends here.
-    Optional<ByteReader> metadata =
-        checkpoint.filter(reader -> !isAddedLater || reader.hasRemaining());
     this.context = context;
     this.store = store;
     this.table = store.getLazyTable();
@@ -150,7 +149,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     ResultTopic topic = context.getTopology().results().get(sink);
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
       if (metadata.isPresent()) {
-        restoreEdge(edge, metadata.get());
+        restoreEdge(edge, metadata.get().edges().get(edge));
       } else {
         int[] partitions = topic.listPartitions(sender.getReceiver(edge).index());
         rows.restoreEdge(
@@ -159,7 +158,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
             ResultPosition.NONE);
       }
     }
-    this.fill = isAddedLater ? new SinkFill(store, ownedRows, this::addChangedRow, metadata) : null;
+    this.fill =
+        isAddedLater
+            ? new SinkFill(store, ownedRows, this::addChangedRow, metadata.map(StoredSink::fill))
+            : null;
     updateSpillHold();
   }
 
@@ -341,31 +343,25 @@ final class SinkOutput implements UnconfirmedRows.Table {
         .merge(TaskMetric.SPILLED_EDGES, (long) rows.getSpilledEdges().cardinality(), Long::sum);
   }
 
-  /**
-   * Writes, for each edge, its {@link StoredSinkEdge} and the unconfirmed keys that are not
-   * spilled.
-   */
-  void captureMetadata(ByteWriter metadata) {
+  StoredSink captureState() {
     ByteWriter key = new ByteWriter();
+    List<StoredSinkEdge> edges = new ArrayList<>();
     for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
-      spilledRows
-          .describeEdge(edge, settledRanges[edge].captureRanges(rows.computeScanOffsets(edge)))
-          .writeTo(metadata);
-      List<byte[]> rejectedKeys = listRejectedKeys(edge);
-      metadata.writeVarLong((long) rows.countRows(edge) + rejectedKeys.size());
-      rejectedKeys.forEach(rejected -> metadata.writeSizedBytes(rejected, 0, rejected.length));
+      KeyList keys = new KeyList();
+      listRejectedKeys(edge).forEach(rejected -> keys.addKey(rejected, 0, rejected.length));
       rows.visitRows(
           edge,
           row -> {
             key.clear();
             table.copyKey(row, key);
-            metadata.writeSizedBytes(key.getArray(), 0, key.size());
+            keys.addKey(key.getArray(), 0, key.size());
           });
+      edges.add(
+          spilledRows.describeEdge(
+              edge, settledRanges[edge].captureRanges(rows.computeScanOffsets(edge)), keys));
     }
     spilledRows.handleCapture();
-    if (fill != null) {
-      fill.captureMetadata(metadata);
-    }
+    return new StoredSink(edges, fill == null ? null : fill.captureState());
   }
 
   void handleConfirmation() {
@@ -595,19 +591,15 @@ final class SinkOutput implements UnconfirmedRows.Table {
             sender.getReceiver(edge), firstEndMillis, rows.getConfirmedPosition(edge));
   }
 
-  private void restoreEdge(int edge, ByteReader metadata) {
-    StoredSinkEdge stored =
-        StoredSinkEdge.readFrom(metadata, Checkpointer.getMetadataVersion(store));
+  private void restoreEdge(int edge, StoredSinkEdge stored) {
     spilledRows.restoreEdge(edge, stored);
     settledRanges[edge] = new SettledRanges(stored.settledRanges());
-    if (expiry != null && !ResultLossDetector.hasStoredState(store)) {
-      // An earlier release has not stored where it wrote each window.
+    if (expiry != null && !expiry.hasRestoredResultState()) {
       recordConfirmedWindows(expiry, edge, partition -> Horizon.NO_TIME);
     }
-    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
-      int keyLength = metadata.readVarInt();
-      rows.addRow(
-          edge, table.acquireRow(metadata.getArray(), metadata.skipBytes(keyLength), keyLength));
-    }
+    stored
+        .unconfirmedKeys()
+        .visitKeys(
+            (key, offset, length) -> rows.addRow(edge, table.acquireRow(key, offset, length)));
   }
 }

@@ -1,13 +1,12 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.aggregate.SlotList.Slot;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.metadata.StoredSlots;
+import dev.braid.core.metadata.StoredWindowCounts;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.task.Checkpointer;
 import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
@@ -15,7 +14,6 @@ import dev.braid.state.table.Blobs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,26 +63,21 @@ final class Slots {
     this.resetCounts = new long[candidates.size()];
   }
 
-  /** Reads what {@link #captureMetadata} wrote, and converts the slots of an earlier release. */
-  void restoreFrom(Optional<ByteReader> metadata) {
-    if (metadata.isPresent()
-        && Checkpointer.getMetadataVersion(store) >= Checkpointer.PARTIAL_RESETS_VERSION) {
-      resetCounts = metadata.get().readSizedWords();
-    }
-    Optional<ByteReader> fields = ResidentRowMigration.selectLazyRowFields(store, metadata);
-    keyCount = fields.map(ByteReader::readVarLong).orElse(0L);
+  /** Takes the totals of a checkpoint, and converts the slots of an earlier release. */
+  void restoreFrom(StoredSlots stored) {
+    resetCounts = stored.resetCounts().clone();
+    keyCount = stored.keyCount();
     if (windowCounts != null) {
-      fields.ifPresent(windowCounts::restoreFrom);
+      windowCounts.restoreFrom(stored.windowCounts());
     }
     ResidentRowMigration.drainRows(store, layout, candidates.size(), this::convertResidentRow);
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeSizedWords(resetCounts);
-    metadata.writeVarLong(keyCount);
-    if (windowCounts != null) {
-      windowCounts.writeTo(metadata);
-    }
+  StoredSlots captureState() {
+    return new StoredSlots(
+        resetCounts.clone(),
+        keyCount,
+        windowCounts == null ? StoredWindowCounts.EMPTY : windowCounts.captureState());
   }
 
   /**

@@ -4,6 +4,8 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
+import dev.braid.core.metadata.KeyList;
+import dev.braid.core.metadata.StoredSinkEdge;
 import dev.braid.state.KeyScan;
 import dev.braid.state.LazyTable;
 import dev.braid.state.RowPage;
@@ -150,7 +152,7 @@ final class SpilledRows {
     }
   }
 
-  StoredSinkEdge describeEdge(int edge, OffsetRanges settledRanges) {
+  StoredSinkEdge describeEdge(int edge, OffsetRanges settledRanges, KeyList unconfirmedKeys) {
     EdgeSpill spill = spills[edge];
     return new StoredSinkEdge(
         rows.computeScanOffsets(edge),
@@ -160,7 +162,8 @@ final class SpilledRows {
         rows.getConfirmedPosition(edge),
         settledRanges,
         spill.scanPosition,
-        spill.scanned == null ? new long[0] : spill.scanned.laterScanOffsets());
+        spill.scanned == null ? new long[0] : spill.scanned.laterScanOffsets(),
+        unconfirmedKeys);
   }
 
   void restoreEdge(int edge, StoredSinkEdge stored) {

@@ -1,7 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryBackup.Version;
 import dev.braid.core.task.Checkpointer.Urgency;
@@ -11,7 +9,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +24,13 @@ final class StoredExpiryBackups {
   private List<Version> confirmedVersions;
   private List<Version> durableVersions;
 
-  StoredExpiryBackups(
-      TaskContext context, TaskStore store, int edgeCount, Optional<ByteReader> metadata) {
-    backups = new ExpiryBackup[edgeCount];
+  StoredExpiryBackups(TaskContext context, TaskStore store, @Nullable ExpiryBackup[] stored) {
+    backups = stored.clone();
     // A later epoch cannot tell whether its predecessors wrote no checkpoint or all were deleted.
-    if (metadata.isEmpty() && context.isFirstEpoch()) {
+    if (store.getRestoredCheckpoint().isEmpty() && context.isFirstEpoch()) {
       Arrays.fill(backups, ExpiryBackup.INITIAL);
     }
-    Optional<ByteReader> fields = ExpiryReplication.selectBackupFields(store, metadata);
-    for (int edge = 0; fields.isPresent() && edge < edgeCount; edge++) {
-      backups[edge] =
-          ExpiryBackup.readNullable(fields.get(), ResultLossDetector.hasStoredState(store));
-    }
-    durableVersions = Collections.nCopies(edgeCount, ExpiryBackup.INITIAL.version());
+    durableVersions = Collections.nCopies(backups.length, ExpiryBackup.INITIAL.version());
     confirmedVersions = durableVersions;
     capturedVersions = durableVersions;
   }
@@ -72,11 +63,9 @@ final class StoredExpiryBackups {
     return urgency;
   }
 
-  void captureMetadata(ByteWriter metadata) {
+  @Nullable ExpiryBackup[] captureState() {
     capturedVersions = Arrays.stream(backups).map(StoredExpiryBackups::getVersion).toList();
-    for (ExpiryBackup backup : backups) {
-      ExpiryBackup.writeNullable(backup, metadata);
-    }
+    return backups.clone();
   }
 
   void handleConfirmation(boolean isRestoreVerified) {

@@ -1,7 +1,6 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.metadata.StoredWindowCounts;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
 import dev.braid.state.KeyTime;
@@ -89,20 +88,16 @@ final class WindowCounts {
     return endMillis;
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeVarLong(countsByWindowEnd.size());
-    countsByWindowEnd.forEach(
-        (endMillis, counts) -> {
-          writer.writeSignedVarLong(endMillis);
-          writer.writeWords(counts, 0, counterCount);
-        });
+  StoredWindowCounts captureState() {
+    return new StoredWindowCounts(
+        countsByWindowEnd.entrySet().stream()
+            .map(entry -> new StoredWindowCounts.Window(entry.getKey(), entry.getValue().clone()))
+            .toList());
   }
 
-  void restoreFrom(ByteReader reader) {
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      long[] counts = new long[counterCount];
-      countsByWindowEnd.put(reader.readSignedVarLong(), counts);
-      reader.readWords(counts, 0, counterCount);
-    }
+  void restoreFrom(StoredWindowCounts stored) {
+    stored
+        .windows()
+        .forEach(window -> countsByWindowEnd.put(window.endMillis(), window.counts().clone()));
   }
 }

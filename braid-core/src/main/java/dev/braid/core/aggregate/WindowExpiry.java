@@ -1,7 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
@@ -10,6 +8,8 @@ import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.StoredExpiry;
+import dev.braid.core.metadata.StoredResultState;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.WindowKey;
@@ -21,7 +21,6 @@ import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +50,6 @@ final class WindowExpiry {
 
   /** Expiry uses the task's ordinary checkpoints until it lags by this part of the retention. */
   private static final int MAX_LAG_DIVISOR = 4;
-
-  /** The first version of the checkpoint metadata that bounds the horizon of its epoch. */
-  private static final int MAX_HORIZON_VERSION = 3;
 
   /** What the expiry needs to know of its task. */
   interface Owner {
@@ -96,6 +92,7 @@ final class WindowExpiry {
   private final BitSet countedCandidates = new BitSet();
 
   private final long restoredSealedMillis;
+  private final boolean hasRestoredResultState;
 
   /** No earlier epoch has had a higher horizon. */
   private long restoredMaxHorizonMillis;
@@ -132,33 +129,26 @@ final class WindowExpiry {
       Slots slots,
       Owner owner,
       WindowPlan window,
-      Optional<ByteReader> metadata) {
+      StoredExpiry stored) {
     int fanOut = context.getTopology().parallelism().fanOut();
     this.context = context;
     this.store = store;
     this.owner = owner;
     this.window = window;
     windowEnd = WindowKey.createEndParser(window);
-    announcedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
-    sealedMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
-    horizonMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
-    expiredCount = new ExpiredEventCount(store, slots, window, fanOut, metadata);
+    announcedMillis = stored.announcedMillis();
+    sealedMillis = stored.sealedMillis();
+    horizonMillis = stored.horizonMillis();
+    expiredCount = new ExpiredEventCount(slots, window, fanOut, stored.counts());
     lossDetector = new ResultLossDetector(context);
-    if (ResultLossDetector.hasStoredState(store)) {
-      metadata.ifPresent(lossDetector::restoreState);
-    }
-    replication = new ExpiryReplication(context, store, expiredCount, lossDetector, metadata);
+    hasRestoredResultState = stored.resultState() != null;
+    lossDetector.restoreState(
+        Objects.requireNonNullElse(stored.resultState(), StoredResultState.EMPTY));
+    replication =
+        new ExpiryReplication(context, store, expiredCount, lossDetector, stored.isRestoring());
     restoredSealedMillis = sealedMillis;
-    restoredMaxHorizonMillis =
-        metadata
-            .filter(unused -> Checkpointer.getMetadataVersion(store) >= MAX_HORIZON_VERSION)
-            .map(ByteReader::readSignedVarLong)
-            .orElse(sealedMillis);
-    writeTimes =
-        new RowWriteTimes(
-            owner::getCompleteThroughMillis,
-            metadata.filter(
-                unused -> Checkpointer.getMetadataVersion(store) >= RowWriteTimes.FIRST_VERSION));
+    restoredMaxHorizonMillis = stored.maxHorizonMillis();
+    writeTimes = new RowWriteTimes(owner::getCompleteThroughMillis, stored.writeTimes());
     // An earlier release has stored no times, but the counts name the last window.
     expiredCount.findLastWindowEnd().ifPresent(writeTimes::recordEarlierChange);
     withheldMillis = announcedMillis;
@@ -270,6 +260,11 @@ final class WindowExpiry {
     return replication;
   }
 
+  /** Returns false if an earlier release has not stored where it wrote each window. */
+  boolean hasRestoredResultState() {
+    return hasRestoredResultState;
+  }
+
   ResultLossDetector getLossDetector() {
     return lossDetector;
   }
@@ -378,24 +373,26 @@ final class WindowExpiry {
         : Checkpointer.Urgency.NONE;
   }
 
-  void captureMetadata(ByteWriter metadata) {
+  StoredExpiry captureState() {
     announcedMillis = chooseAnnouncement(computeBoundMillis());
     if (writtenMillis < sealedMillis) {
       long limitMillis = Math.min(sealedMillis, findLastConfirmedBoundary());
       writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
     }
     unconfirmed = new Capture(announcedMillis, sealedMillis, writtenMillis);
-    metadata.writeSignedVarLong(announcedMillis);
-    metadata.writeSignedVarLong(sealedMillis);
-    metadata.writeSignedVarLong(horizonMillis);
-    expiredCount.captureMetadata(metadata);
-    lossDetector.captureMetadata(metadata);
-    replication.captureMetadata(metadata);
     // While this checkpoint is retained, the horizon cannot pass its writtenMillis. So a successor
     // can serve the later sealed windows without waiting for a slow sink or a fill.
-    metadata.writeSignedVarLong(
-        Math.max(getMaxHorizonMillis(), owner.lacksSinkOutput() ? Horizon.NO_TIME : writtenMillis));
-    writeTimes.captureMetadata(metadata);
+    long maxHorizonMillis =
+        Math.max(getMaxHorizonMillis(), owner.lacksSinkOutput() ? Horizon.NO_TIME : writtenMillis);
+    return new StoredExpiry(
+        announcedMillis,
+        sealedMillis,
+        horizonMillis,
+        maxHorizonMillis,
+        replication.isRebuildPending(),
+        expiredCount.captureState(),
+        lossDetector.captureState(),
+        writeTimes.captureState());
   }
 
   void handleConfirmation() {

@@ -1,9 +1,8 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.metadata.StoredResultState.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,18 +16,6 @@ import java.util.stream.IntStream;
  */
 final class WindowOffsets {
   private static final int MAX_ENTRY_COUNT = 16;
-
-  /**
-   * No row between the previous entry's offset and {@code offset} has a window that ends before
-   * {@code firstEndMillis}.
-   *
-   * @param leaderEpoch that of the record before {@code offset}
-   */
-  record Entry(long firstEndMillis, long offset, int leaderEpoch) {
-    Entry extendTo(Entry later) {
-      return new Entry(firstEndMillis, later.offset, later.leaderEpoch);
-    }
-  }
 
   /** Both the times and the offsets ascend. */
   private final List<Entry> entries = new ArrayList<>();
@@ -74,37 +61,17 @@ final class WindowOffsets {
     return firstEndMillis;
   }
 
-  void writeAllEntries(ByteWriter writer) {
-    writeEntries(entries, writer);
+  List<Entry> listEntries() {
+    return List.copyOf(entries);
   }
 
-  /** Writes at most one entry, which covers the windows that end by {@code horizonMillis}. */
-  void writeSummary(long horizonMillis, ByteWriter writer) {
-    writeEntries(
-        entries.stream()
-            .filter(entry -> entry.firstEndMillis() <= horizonMillis)
-            .reduce(Entry::extendTo)
-            .stream()
-            .toList(),
-        writer);
-  }
-
-  /** Adds the entries that {@link #writeAllEntries} or {@link #writeSummary} has written. */
-  void readEntries(ByteReader reader) {
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      addEntry(
-          new Entry(
-              reader.readSignedVarLong(), reader.readVarLong(), (int) reader.readSignedVarLong()));
-    }
-  }
-
-  private static void writeEntries(List<Entry> written, ByteWriter writer) {
-    writer.writeVarLong(written.size());
-    for (Entry entry : written) {
-      writer.writeSignedVarLong(entry.firstEndMillis());
-      writer.writeVarLong(entry.offset());
-      writer.writeSignedVarLong(entry.leaderEpoch());
-    }
+  /** Returns at most one entry, which covers the windows that end by {@code horizonMillis}. */
+  List<Entry> summarizeEntries(long horizonMillis) {
+    return entries.stream()
+        .filter(entry -> entry.firstEndMillis() <= horizonMillis)
+        .reduce(Entry::extendTo)
+        .stream()
+        .toList();
   }
 
   /**

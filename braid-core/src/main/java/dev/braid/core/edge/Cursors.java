@@ -1,12 +1,9 @@
 package dev.braid.core.edge;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.RecordBatch;
-import dev.braid.core.task.Checkpointer;
+import dev.braid.core.metadata.StoredCursors;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A receiver's next offset in each partition: now, and in its checkpoints. The store keeps two
@@ -26,17 +23,9 @@ final class Cursors {
   private boolean isAheadOfCaptured;
   private long largestAdvance;
 
-  /** Reads the cursors at the start of {@code metadata}, if there is a checkpoint. */
-  Cursors(Optional<ByteReader> metadata, int metadataVersion) {
-    long[] restored = metadata.map(ByteReader::readSizedWords).orElse(new long[0]);
-    boolean hasLeaderEpochs = metadataVersion >= Checkpointer.LEADER_EPOCHS_VERSION;
-    leaderEpochs = new int[restored.length];
-    for (int partition = 0; partition < restored.length; partition++) {
-      leaderEpochs[partition] =
-          hasLeaderEpochs
-              ? (int) metadata.orElseThrow().readSignedVarLong()
-              : RecordBatch.UNKNOWN_LEADER_EPOCH;
-    }
+  Cursors(StoredCursors stored) {
+    long[] restored = stored.offsets().clone();
+    leaderEpochs = stored.leaderEpochs().clone();
     current = restored.clone();
     captured = restored;
     confirmed = restored;
@@ -110,14 +99,11 @@ final class Cursors {
     return Arrays.equals(retained, current);
   }
 
-  void capture(ByteWriter metadata) {
+  StoredCursors captureState(long completeThroughMillis) {
     captured = current.clone();
     isAheadOfCaptured = false;
     largestAdvance = 0;
-    metadata.writeSizedWords(captured);
-    for (int leaderEpoch : leaderEpochs) {
-      metadata.writeSignedVarLong(leaderEpoch);
-    }
+    return new StoredCursors(captured, leaderEpochs.clone(), completeThroughMillis);
   }
 
   void confirmCapture() {

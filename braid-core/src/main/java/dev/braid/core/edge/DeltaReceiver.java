@@ -1,7 +1,6 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
@@ -23,9 +22,9 @@ import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.StoredCursors;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Cadence;
-import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.TaskContext;
@@ -37,22 +36,18 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of a task's delta edges, one for each source. It applies each offset once (R2),
  * grants credit (R4), and holds the sources' part of the barrier (R7).
  */
-public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer.Subject {
+public final class DeltaReceiver implements Subscriptions.Receiver {
   /** While every source has a backlog, a longer replay delays nothing that is fresh. */
   private static final int BACKLOG_REPLAY_FACTOR = 20;
 
   /** The credit shrinks with the task's share of the worker's memory, down to this. */
   private static final int MIN_CREDIT_BYTES = 32 << 10;
-
-  /** From this metadata version on, the cursors are followed by the time that they cover. */
-  private static final int COMPLETE_THROUGH_VERSION = 5;
 
   /** Applies the entries of a frame, and returns the number of deltas among them. */
   public interface EntryApplier {
@@ -120,14 +115,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
   private long capturedDeltaCount;
   private boolean isStopping;
 
-  /**
-   * Subscribes from the cursors at the start of {@code metadata}, or from the job's start offsets.
-   */
+  /** Subscribes from the {@code stored} cursors, or from the job's start offsets. */
   public DeltaReceiver(
-      TaskContext context,
-      TaskStore store,
-      Optional<ByteReader> metadata,
-      EntryApplier deltaApplier) {
+      TaskContext context, TaskStore store, StoredCursors stored, EntryApplier deltaApplier) {
     this.context = context;
     this.store = store;
     this.isRestoreVerified = store.isRestoreVerified();
@@ -144,12 +134,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
             : new InputProgress(
                 context.getSettings().statusIntervalNanos() / 2,
                 context.getSettings().getIdleTimeoutNanos());
-    this.cursors = new Cursors(metadata, Checkpointer.getMetadataVersion(store));
-    this.fallbackCompleteThroughMillis =
-        metadata
-            .filter(unused -> Checkpointer.getMetadataVersion(store) >= COMPLETE_THROUGH_VERSION)
-            .map(ByteReader::readVarLong)
-            .orElse(0L);
+    this.cursors = new Cursors(stored);
+    this.fallbackCompleteThroughMillis = stored.completeThroughMillis();
     this.backupCheck = new BackupCheck(context, store, cursors, group);
     this.passedGaps = new PassedGaps(context, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
@@ -347,7 +333,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     edgeProgress.findStall(this::getSender).ifPresent(statistics.problems()::add);
   }
 
-  @Override
   public Urgency getUrgency() {
     if (isStopping && !cursors.areRetained()) {
       return Urgency.IMMEDIATE;
@@ -363,14 +348,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver, Checkpointer
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
-  @Override
-  public void captureMetadata(ByteWriter metadata) {
+  public StoredCursors captureCursors() {
     capturedDeltaCount = deltaCount;
-    cursors.capture(metadata);
-    metadata.writeVarLong(computeLastKnownMillis());
+    return cursors.captureState(computeLastKnownMillis());
   }
 
-  @Override
   public void handleConfirmation() {
     cursors.confirmCapture();
     subscriptions.sendAllStatuses();

@@ -5,7 +5,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.task.Checkpointer;
+import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.PageRead;
 import dev.braid.state.ResidentTable;
@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * directly preceding epoch, which an upgrade restores, is not checked.
  */
 final class KeyOwnershipCheck {
-  /** Checkpoints with this metadata version or a later one have a state name. */
-  private static final int STATE_NAME_VERSION = 4;
 
   private static final int MAX_KEY_COUNT = 64;
 
@@ -30,7 +28,10 @@ final class KeyOwnershipCheck {
   KeyOwnershipCheck(TaskContext context, TaskStore store) {
     this.context = context;
     if (context.getId().kind() == TaskKind.SOURCE
-        || Checkpointer.getMetadataVersion(store) >= STATE_NAME_VERSION
+        || store
+            .getRestoredCheckpoint()
+            .map(checkpoint -> MetadataCodec.hasStateName(checkpoint.metadata()))
+            .orElse(true)
         || store.isRestoredFromPredecessor()) {
       return;
     }

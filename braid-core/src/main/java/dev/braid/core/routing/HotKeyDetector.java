@@ -1,7 +1,5 @@
 package dev.braid.core.routing;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.plan.InputRules;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -13,11 +11,6 @@ import java.util.Arrays;
  * by a hash of the offset, so the result depends on the partition's records alone.
  */
 public final class HotKeyDetector {
-  /** From this version on, checkpoint metadata has the timestamps of the sample. */
-  private static final int SAMPLED_TIMESTAMPS_VERSION = 3;
-
-  /** From this version on, a sample that has reached its limit is stored as counts. */
-  private static final int SAMPLE_COUNTS_VERSION = 4;
 
   private final HotKeyThreshold threshold;
   private final HotKeyPolicy policy;
@@ -36,19 +29,18 @@ public final class HotKeyDetector {
   public HotKeyDetector(HotKeyThreshold threshold, int viewCount, long startOffset) {
     this(
         threshold,
-        viewCount,
-        startOffset,
-        HotSetHistory.startAt(startOffset / threshold.policy().blockSize(), viewCount));
+        StoredHotKeys.createInitial(startOffset / threshold.policy().blockSize(), viewCount),
+        startOffset);
   }
 
-  private HotKeyDetector(
-      HotKeyThreshold threshold, int viewCount, long startOffset, HotSetHistory history) {
+  /** Continues from the state that {@link #captureState} has returned. */
+  public HotKeyDetector(HotKeyThreshold threshold, StoredHotKeys stored, long startOffset) {
     this.threshold = threshold;
     this.policy = threshold.policy();
     this.startOffset = startOffset;
-    this.history = history;
-    this.samples = new KeySample[viewCount];
-    Arrays.setAll(samples, view -> new KeySample());
+    this.history = stored.history().copyAll();
+    this.samples = stored.samples().stream().map(KeySample::new).toArray(KeySample[]::new);
+    timestamps.addElements(0, stored.timestamps());
   }
 
   public HotSetHistory getHistory() {
@@ -118,30 +110,11 @@ public final class HotKeyDetector {
     }
   }
 
-  public void writeTo(ByteWriter writer) {
-    history.writeTo(writer);
-    for (KeySample sample : samples) {
-      sample.writeTo(writer);
-    }
-    writer.writeSizedWords(timestamps.toLongArray());
-  }
-
-  public static HotKeyDetector readFrom(
-      ByteReader reader,
-      int metadataVersion,
-      HotKeyThreshold threshold,
-      int viewCount,
-      long startOffset) {
-    HotKeyDetector detector =
-        new HotKeyDetector(
-            threshold, viewCount, startOffset, HotSetHistory.readFrom(reader, viewCount));
-    for (KeySample sample : detector.samples) {
-      sample.restoreFrom(reader, metadataVersion >= SAMPLE_COUNTS_VERSION);
-    }
-    if (metadataVersion >= SAMPLED_TIMESTAMPS_VERSION) {
-      detector.timestamps.addElements(0, reader.readSizedWords());
-    }
-    return detector;
+  public StoredHotKeys captureState() {
+    return new StoredHotKeys(
+        history.copyAll(),
+        Arrays.stream(samples).map(KeySample::captureState).toList(),
+        timestamps.toLongArray());
   }
 
   private long[] selectHotHashes(KeySample sample, InputRules rules) {

@@ -71,6 +71,10 @@ public final class HotSetHistory {
     return new HotSetHistory(sets);
   }
 
+  HotSetHistory copyAll() {
+    return new HotSetHistory(new TreeMap<>(setsByFirstBlock));
+  }
+
   public void discardBefore(long block) {
     setsByFirstBlock
         .headMap(Objects.requireNonNullElse(setsByFirstBlock.floorKey(block), block))
@@ -128,7 +132,7 @@ public final class HotSetHistory {
         });
   }
 
-  static HotSetHistory readFrom(ByteReader reader, int viewCount) {
+  public static HotSetHistory readFrom(ByteReader reader, int viewCount) {
     NavigableMap<Long, HotSet> sets = new TreeMap<>();
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
       sets.put(

@@ -1,7 +1,5 @@
 package dev.braid.core.routing;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -17,11 +15,18 @@ final class KeySample {
   private static final int COUNT_BUCKETS = 512;
 
   /** With {@link #counts}, these are sorted and distinct. */
-  private LongArrayList hashes = new LongArrayList();
+  private LongArrayList hashes;
 
   private long @Nullable [] counts;
   private int sampleCount;
   private int maxHashCount = NO_LIMIT;
+
+  KeySample(StoredHotKeys.Sample stored) {
+    long[] storedCounts = stored.counts();
+    hashes = new LongArrayList(stored.hashes());
+    counts = storedCounts == null ? null : storedCounts.clone();
+    sampleCount = stored.sampleCount();
+  }
 
   /** Returns the number of all added hashes, whether or not they were kept. */
   int getSampleCount() {
@@ -90,24 +95,9 @@ final class KeySample {
     maxHashCount = NO_LIMIT;
   }
 
-  void writeTo(ByteWriter writer) {
-    writer.writeSizedWords(hashes.toLongArray());
-    writer.writeBoolean(counts != null);
-    if (counts != null) {
-      writer.writeWords(counts, 0, counts.length);
-      writer.writeVarLong(sampleCount);
-    }
-  }
-
-  /** {@code mayHaveCounts} is false for checkpoint metadata before version 4. */
-  void restoreFrom(ByteReader reader, boolean mayHaveCounts) {
-    hashes = LongArrayList.wrap(reader.readSizedWords());
-    sampleCount = hashes.size();
-    if (mayHaveCounts && reader.readBoolean()) {
-      counts = new long[hashes.size()];
-      reader.readWords(counts, 0, counts.length);
-      sampleCount = reader.readVarInt();
-    }
+  StoredHotKeys.Sample captureState() {
+    return new StoredHotKeys.Sample(
+        hashes.toLongArray(), counts == null ? null : counts.clone(), sampleCount);
   }
 
   private void incrementCount(long[] knownCounts, long hash) {

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.metadata.SourceOffsets;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.RestoredCheckpoint;
 import java.util.NavigableSet;
@@ -11,7 +12,7 @@ import java.util.TreeSet;
  * that offset as its head, in place of the distant end of a backlog.
  */
 final class EmitLimit {
-  static final long NONE = Long.MAX_VALUE;
+  static final long NONE = SourceOffsets.NO_EMIT_LIMIT;
 
   private final TaskSettings settings;
 

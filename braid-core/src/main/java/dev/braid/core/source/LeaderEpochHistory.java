@@ -2,14 +2,13 @@ package dev.braid.core.source;
 
 import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.metadata.StoredLeaderEpochs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The Kafka leader epoch of each offset that a source has read and may still replay. It reveals a
@@ -50,21 +50,23 @@ final class LeaderEpochHistory {
     this.truncations = truncations;
   }
 
-  void restoreFrom(ByteReader metadata) {
-    endOffset = metadata.readVarLong();
-    for (int remaining = metadata.readCount(); remaining > 0; remaining--) {
-      startOffsets.add(metadata.readVarLong());
-      leaderEpochs.add((int) metadata.readSignedVarLong());
+  void restoreFrom(StoredLeaderEpochs stored) {
+    endOffset = stored.endOffset();
+    for (StoredLeaderEpochs.Range range : stored.ranges()) {
+      startOffsets.add(range.startOffset());
+      leaderEpochs.add(range.leaderEpoch());
     }
   }
 
-  void writeTo(ByteWriter metadata) {
-    metadata.writeVarLong(endOffset);
-    metadata.writeVarLong(startOffsets.size());
-    for (int range = 0; range < startOffsets.size(); range++) {
-      metadata.writeVarLong(startOffsets.getLong(range));
-      metadata.writeSignedVarLong(leaderEpochs.getInt(range));
-    }
+  StoredLeaderEpochs captureState() {
+    return new StoredLeaderEpochs(
+        endOffset,
+        IntStream.range(0, startOffsets.size())
+            .mapToObj(
+                range ->
+                    new StoredLeaderEpochs.Range(
+                        startOffsets.getLong(range), leaderEpochs.getInt(range)))
+            .toList());
   }
 
   /** Returns the leader epoch of {@code cursor - 1}, or {@code UNKNOWN_LEADER_EPOCH}. */

@@ -1,10 +1,9 @@
 package dev.braid.core.source;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionRules;
+import dev.braid.core.metadata.StoredClock;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.WindowPlan;
@@ -16,7 +15,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /**
  * The event time of one partition in one view (R13). It is the highest median that the times of its
@@ -33,17 +31,16 @@ final class PartitionClock {
   private long timeMillis;
   private long lastOffset = EventTime.NO_OFFSET;
 
-  PartitionClock(JobPlan plan, WindowPlan window, Optional<ByteReader> metadata) {
+  PartitionClock(JobPlan plan, WindowPlan window, StoredClock stored) {
     for (InputRules rules : InputRules.values()) {
       decoders.put(rules, new EventTimeDecoder(plan, window, rules));
     }
-    timeMillis = metadata.map(ByteReader::readSignedVarLong).orElse(Horizon.NO_TIME);
-    sample = new LongArrayList(metadata.map(ByteReader::readSizedWords).orElse(new long[0]));
+    timeMillis = stored.timeMillis();
+    sample = new LongArrayList(stored.sampleMillis());
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    metadata.writeSignedVarLong(timeMillis);
-    metadata.writeSizedWords(sample.toLongArray());
+  StoredClock captureState() {
+    return new StoredClock(timeMillis, sample.toLongArray());
   }
 
   /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code batches}. */

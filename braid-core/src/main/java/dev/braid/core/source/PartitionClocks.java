@@ -1,10 +1,9 @@
 package dev.braid.core.source;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EventTime;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionRules;
+import dev.braid.core.metadata.StoredClock;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.TaskContext;
@@ -13,7 +12,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** A source's {@link PartitionClock} for each view that has a retention. */
 final class PartitionClocks {
@@ -21,7 +19,7 @@ final class PartitionClocks {
   private final List<String> viewNames = new ArrayList<>(0);
   private final List<PartitionClock> clocks = new ArrayList<>(0);
 
-  PartitionClocks(TaskContext context, Optional<ByteReader> metadata) {
+  PartitionClocks(TaskContext context, List<StoredClock> stored) {
     this.context = context;
     JobPlan plan = context.getTopology().plan();
     for (ViewPlan view : plan.views()) {
@@ -29,13 +27,13 @@ final class PartitionClocks {
           .ifPresent(
               window -> {
                 viewNames.add(view.name());
-                clocks.add(new PartitionClock(plan, window, metadata));
+                clocks.add(new PartitionClock(plan, window, stored.get(clocks.size())));
               });
     }
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    clocks.forEach(clock -> clock.captureMetadata(metadata));
+  List<StoredClock> captureState() {
+    return clocks.stream().map(PartitionClock::captureState).toList();
   }
 
   /** Takes the offsets {@code [fromOffset, toOffset)}, which the source has just read. */

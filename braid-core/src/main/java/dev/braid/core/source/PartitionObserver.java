@@ -1,17 +1,16 @@
 package dev.braid.core.source;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.HotKey;
+import dev.braid.core.metadata.StoredRejections;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.routing.HotKeyDetector;
 import dev.braid.core.routing.HotKeyThreshold;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.HotSetHistory;
+import dev.braid.core.routing.StoredHotKeys;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.Optional;
 
 /**
  * What a source learns from reading each record once: hot sets, and the rejected records. Both are
@@ -32,32 +31,26 @@ final class PartitionObserver {
   PartitionObserver(
       JobTopology topology,
       int partition,
-      long startOffset,
-      Optional<ByteReader> metadata,
-      int metadataVersion) {
-    int viewCount = topology.plan().views().size();
-
-    HotKeyThreshold threshold =
-        new HotKeyThreshold(topology.hotKeyPolicy(), topology.parallelism().aggregateCount());
-    if (metadata.isEmpty()) {
-      this.detector = new HotKeyDetector(threshold, viewCount, startOffset);
-      this.rejections = new RejectionHistory(partition, viewCount);
-      return;
-    }
-    ByteReader reader = metadata.get();
-    this.detector =
-        HotKeyDetector.readFrom(reader, metadataVersion, threshold, viewCount, startOffset);
-    this.rejections = RejectionHistory.readFrom(reader, metadataVersion, partition, viewCount);
+      StoredHotKeys hotKeys,
+      StoredRejections storedRejections) {
+    long startOffset = topology.input().startOffsets().get(partition);
+    this.detector = new HotKeyDetector(createThreshold(topology), hotKeys, startOffset);
+    this.rejections = new RejectionHistory(partition, storedRejections);
   }
 
   /** Creates an observer that has seen nothing before {@code startOffset}. */
   PartitionObserver(JobTopology topology, int partition, long startOffset) {
-    this(topology, partition, startOffset, Optional.empty(), /* metadataVersion= */ 0);
+    int viewCount = topology.plan().views().size();
+    this.detector = new HotKeyDetector(createThreshold(topology), viewCount, startOffset);
+    this.rejections = new RejectionHistory(partition, viewCount);
   }
 
-  void captureMetadata(ByteWriter metadata) {
-    detector.writeTo(metadata);
-    rejections.writeTo(metadata);
+  private static HotKeyThreshold createThreshold(JobTopology topology) {
+    return new HotKeyThreshold(topology.hotKeyPolicy(), topology.parallelism().aggregateCount());
+  }
+
+  StoredHotKeys captureHotKeys() {
+    return detector.captureState();
   }
 
   /** Takes what {@code other} has observed in the blocks {@code [firstBlock, endBlock)}. */

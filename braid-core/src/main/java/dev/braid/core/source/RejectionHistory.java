@@ -1,23 +1,18 @@
 package dev.braid.core.source;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.metadata.StoredRejections;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RejectionCounts;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of a partition's rejected and unmatched records, and its last rejections. */
 final class RejectionHistory {
   private static final int RECENT_REJECTION_COUNT = 20;
-
-  /** Earlier checkpoint metadata has one count, of records that all views have rejected. */
-  private static final int VIEW_COUNTS_VERSION = 3;
-
-  private static final int SHARED_COUNTS_VERSION = 4;
 
   private final int partition;
   private final RejectionCounts counts;
@@ -28,42 +23,22 @@ final class RejectionHistory {
   private final ArrayDeque<RejectedRecord> recentRejections = new ArrayDeque<>();
 
   RejectionHistory(int partition, int viewCount) {
-    this(partition, new RejectionCounts(viewCount, 0), new RejectionCounts(0, 0));
-  }
-
-  private RejectionHistory(int partition, RejectionCounts counts, RejectionCounts sharedCounts) {
     this.partition = partition;
-    this.counts = counts;
-    this.sharedCounts = sharedCounts;
+    this.counts = new RejectionCounts(viewCount, 0);
+    this.sharedCounts = new RejectionCounts(0, 0);
   }
 
-  static RejectionHistory readFrom(
-      ByteReader reader, int metadataVersion, int partition, int viewCount) {
-    RejectionCounts counts =
-        metadataVersion >= VIEW_COUNTS_VERSION
-            ? RejectionCounts.readFrom(reader, viewCount)
-            : new RejectionCounts(viewCount, reader.readVarLong());
-    // Where the overlap is unknown, taking all records as shared counts none of them twice.
-    RejectionCounts sharedCounts =
-        metadataVersion >= SHARED_COUNTS_VERSION
-            ? RejectionCounts.readFrom(reader, 0)
-            : counts.copyTotals();
-    RejectionHistory history = new RejectionHistory(partition, counts, sharedCounts);
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      history.addRecentRejection(
-          new RejectedRecord(partition, reader.readVarLong(), reader.readString()));
-    }
-    return history;
+  RejectionHistory(int partition, StoredRejections stored) {
+    this(partition, stored.counts().getViewCount());
+    counts.addCounts(stored.counts());
+    sharedCounts.addCounts(stored.sharedCounts());
+    stored.recentRejections().forEach(this::addRecentRejection);
   }
 
-  void writeTo(ByteWriter metadata) {
-    counts.writeTo(metadata);
-    sharedCounts.writeTo(metadata);
-    metadata.writeVarLong(recentRejections.size());
-    for (RejectedRecord rejection : recentRejections) {
-      metadata.writeVarLong(rejection.offset());
-      metadata.writeString(rejection.reason());
-    }
+  StoredRejections captureState() {
+    RejectionHistory copy = createEmptyCopy();
+    copy.appendHistory(this);
+    return new StoredRejections(copy.counts, copy.sharedCounts, List.copyOf(recentRejections));
   }
 
   RejectionHistory createEmptyCopy() {

@@ -14,8 +14,8 @@ import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.task.TaskContext;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +84,10 @@ public final class ReplayTask implements Backfill.Listener {
         new PartitionMonitor(
             context,
             input,
-            new PartitionClocks(context, Optional.empty()),
+            new PartitionClocks(
+                context,
+                SourceMetadata.createInitial(context.getTopology(), context.getId().index())
+                    .clocks()),
             basis.leaderEpochs(),
             gaps,
             this::handleOffsets);

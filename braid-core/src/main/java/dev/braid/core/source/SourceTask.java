@@ -1,7 +1,5 @@
 package dev.braid.core.source;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
@@ -24,6 +22,8 @@ import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.SourceMetadata;
+import dev.braid.core.metadata.SourceOffsets;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
@@ -31,7 +31,6 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +47,6 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
    * journal/recovery-time.md.
    */
   private static final int MAX_LIVE_BLOCKS_PER_STEP = 8;
-
-  /**
-   * From this metadata version on, a checkpoint has the leader epoch that the source has checked.
-   */
-  private static final int CHECKED_LEADER_VERSION = 5;
 
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
@@ -106,12 +100,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       Consumer<SwitchProposal> onSwitchProposal) {
     JobTopology topology = context.getTopology();
     int partition = context.getId().index();
-    long startOffset = topology.input().startOffsets().get(partition);
-    Optional<ByteReader> metadata = Checkpointer.openMetadata(store);
-    long position = metadata.map(ByteReader::readVarLong).orElse(startOffset);
-    long trimOffset = metadata.map(ByteReader::readVarLong).orElse(startOffset);
-    long fallbackPosition = metadata.map(ByteReader::readVarLong).orElse(startOffset);
-    long storedLimit = metadata.map(ByteReader::readVarLong).orElse(EmitLimit.NONE);
+    SourceMetadata metadata = (SourceMetadata) Checkpointer.restoreMetadata(context, store);
+    SourceOffsets offsets = metadata.offsets();
+    long position = offsets.position();
     this.context = context;
     this.onPartitionsAdded = onPartitionsAdded;
     this.inheritedLimit =
@@ -119,17 +110,14 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             .getRestoredCheckpoint()
             .map(
                 checkpoint ->
-                    EmitLimit.selectTrustedLimit(storedLimit, checkpoint, context.getEpoch()))
+                    EmitLimit.selectTrustedLimit(
+                        offsets.emitLimit(), checkpoint, context.getEpoch()))
             .orElse(EmitLimit.NONE);
     this.observer =
-        new PartitionObserver(
-            topology, partition, startOffset, metadata, Checkpointer.getMetadataVersion(store));
+        new PartitionObserver(topology, partition, metadata.hotKeys(), metadata.rejections());
     this.leaderEpochs = new LeaderEpochHistory(topology.plan().source().topic(), partition);
-    Optional<ByteReader> version2Fields =
-        metadata.filter(
-            unused -> Checkpointer.getMetadataVersion(store) >= Checkpointer.LEADER_EPOCHS_VERSION);
-    version2Fields.ifPresent(leaderEpochs::restoreFrom);
-    this.clocks = new PartitionClocks(context, metadata);
+    leaderEpochs.restoreFrom(metadata.leaderEpochs());
+    this.clocks = new PartitionClocks(context, metadata.clocks());
     this.gaps = new PartitionGaps(topology, partition);
     leaderEpochs.setTruncations(gaps.listTruncations());
     // The history also covers the records that were polled ahead of the position.
@@ -151,7 +139,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.health = new InputHealth(context, monitor, records);
     this.buffer = new OutputBuffer(context.openMemoryAccount(MemoryArea.OUTPUT_BUFFERS));
     this.sender =
-        new DeltaSender(context, receivers, buffer, this::describeProgress, trimOffset, position);
+        new DeltaSender(
+            context, receivers, buffer, this::describeProgress, offsets.trimOffset(), position);
     this.backfill =
         new Backfill(
             context, input, receivers, sender, buffer, observer.getHistory(), this, chunkBudget);
@@ -166,14 +155,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             chunkBudget);
     this.captured = new Coverage(position, getTrimBlock());
     this.confirmed = captured;
-    this.retained =
-        new Coverage(
-            fallbackPosition, version2Fields.map(ByteReader::readVarLong).orElse(getTrimBlock()));
+    this.retained = new Coverage(offsets.fallbackPosition(), offsets.fallbackTrimBlock());
     this.capturedLeaderEpoch =
-        metadata
-            .filter(unused -> Checkpointer.getMetadataVersion(store) >= CHECKED_LEADER_VERSION)
-            .map(ByteReader::readVarInt)
-            .orElse(Math.max(0, leaderEpochs.createCheck().leaderEpoch()));
+        metadata.checkedLeaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
+            ? Math.max(0, leaderEpochs.createCheck().leaderEpoch())
+            : metadata.checkedLeaderEpoch();
     this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, /* isExcluded= */ false);
   }
 
@@ -388,22 +374,22 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   @Override
-  public void captureMetadata(ByteWriter metadata) {
+  public SourceMetadata captureMetadata() {
     long position = reader.getPosition();
     captured = new Coverage(position, getTrimBlock());
-    metadata.writeVarLong(position);
-    metadata.writeVarLong(sender.getTrimOffset());
-    metadata.writeVarLong(confirmed.position());
-    metadata.writeVarLong(
+    long limit =
         emitLimit.captureLimit(
-            position, computeHead(position), getStableOffset(), context.getNanos()));
-    observer.captureMetadata(metadata);
+            position, computeHead(position), getStableOffset(), context.getNanos());
     leaderEpochs.discardBefore(sender.getTrimOffset());
-    leaderEpochs.writeTo(metadata);
-    clocks.captureMetadata(metadata);
-    metadata.writeVarLong(confirmed.trimBlock());
     capturedLeaderEpoch = evidence.getCheckedLeaderEpoch();
-    metadata.writeVarLong(capturedLeaderEpoch);
+    return new SourceMetadata(
+        new SourceOffsets(
+            position, sender.getTrimOffset(), confirmed.position(), confirmed.trimBlock(), limit),
+        observer.captureHotKeys(),
+        observer.getRejections().captureState(),
+        leaderEpochs.captureState(),
+        capturedLeaderEpoch,
+        clocks.captureState());
   }
 
   @Override

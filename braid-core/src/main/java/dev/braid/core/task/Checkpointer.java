@@ -1,14 +1,16 @@
 package dev.braid.core.task;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.DeliveryProblem;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.TaskMetadata;
+import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.TaskStore;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,14 +18,7 @@ import java.util.concurrent.TimeUnit;
  * one checkpoint is unconfirmed.
  */
 public final class Checkpointer {
-  /** From this metadata version on, positions and cursors have Kafka's leader epochs. */
-  public static final int LEADER_EPOCHS_VERSION = 2;
 
-  /** From this metadata version on, an owner stores the resets of its partial tasks. */
-  public static final int PARTIAL_RESETS_VERSION = 2;
-
-  private static final int OLDEST_METADATA_VERSION = 1;
-  private static final int METADATA_VERSION = 6;
   private static final long NOT_STORED = -1;
   private static final long MAX_NORMAL_WRITE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -44,10 +39,10 @@ public final class Checkpointer {
     Urgency getUrgency();
 
     /**
-     * Writes all state that is not in the store's tables. The tables are captured at the same
+     * Returns all state that is not in the store's tables. The tables are captured at the same
      * instant.
      */
-    void captureMetadata(ByteWriter metadata);
+    TaskMetadata captureMetadata();
 
     /** Called when the checkpoint that was captured last counts. */
     void handleConfirmation();
@@ -73,33 +68,19 @@ public final class Checkpointer {
     scheduleNextCheckpoint(confirmedNanos);
   }
 
-  /**
-   * Returns what {@link Subject#captureMetadata} wrote for the restored checkpoint, if there is
-   * one.
-   */
-  public static Optional<ByteReader> openMetadata(TaskStore store) {
-    return store
-        .getRestoredCheckpoint()
-        .map(
-            checkpoint -> {
-              ByteReader reader = new ByteReader(checkpoint.metadata());
-              int version = reader.readByte();
-              if (version < OLDEST_METADATA_VERSION || version > METADATA_VERSION) {
-                throw new PermanentFailureException(
-                    "%s cannot be restored: checkpoint metadata has format version %d, expected %d to %d"
-                        .formatted(
-                            checkpoint.id(), version, OLDEST_METADATA_VERSION, METADATA_VERSION));
-              }
-              return reader;
-            });
-  }
-
-  /** Returns the version of what {@link #openMetadata} returns. */
-  public static int getMetadataVersion(TaskStore store) {
-    return store
-        .getRestoredCheckpoint()
-        .map(checkpoint -> (int) checkpoint.metadata()[0])
-        .orElse(METADATA_VERSION);
+  /** Returns the metadata of the restored checkpoint, or else the task's initial metadata. */
+  public static TaskMetadata restoreMetadata(TaskContext context, TaskStore store) {
+    JobTopology job = context.getPlacement().getTopology();
+    RestoredCheckpoint checkpoint = store.getRestoredCheckpoint().orElse(null);
+    if (checkpoint == null) {
+      return TaskMetadata.createInitial(job, context.getId());
+    }
+    try {
+      return MetadataCodec.decodeMetadata(checkpoint.metadata(), job, context.getId());
+    } catch (FormatException e) {
+      throw new PermanentFailureException(
+          checkpoint.id() + " cannot be restored: " + e.getMessage(), e);
+    }
   }
 
   /** May be called only after {@link Task#start}. Returns the time of the next call. */
@@ -153,16 +134,14 @@ public final class Checkpointer {
   }
 
   private void writeCheckpoint(long nowNanos) {
-    ByteWriter metadata = new ByteWriter();
-    metadata.writeByte(METADATA_VERSION);
-    subject.captureMetadata(metadata);
+    byte[] metadata = MetadataCodec.encodeMetadata(subject.captureMetadata());
     isUnconfirmed = true;
     isRequested = false;
     capturedNanos = context.getNanos();
     storedNanos = NOT_STORED;
     scheduleNextCheckpoint(nowNanos);
     store.writeCheckpoint(
-        metadata.toByteArray(), () -> context.handleEvent(() -> storedNanos = context.getNanos()));
+        metadata, () -> context.handleEvent(() -> storedNanos = context.getNanos()));
   }
 
   private void confirmCheckpoint(long nowNanos) {

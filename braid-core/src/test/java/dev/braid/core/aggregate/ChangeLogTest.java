@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.metadata.StoredChangeLog;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.TaskSettings;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +49,6 @@ class ChangeLogTest {
   }
 
   private ChangeLog createLog(int epoch) {
-    return new ChangeLog(epoch, TaskSettings.DEFAULT, router, random, Optional.empty(), 4);
+    return new ChangeLog(epoch, TaskSettings.DEFAULT, router, random, StoredChangeLog.EMPTY);
   }
 }

@@ -3,16 +3,14 @@ package dev.braid.core.aggregate;
 import static dev.braid.core.aggregate.MarkerSet.ALL_KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.aggregate.MarkerSet.Entry;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import java.util.HexFormat;
+import dev.braid.core.metadata.StoredMarkers;
+import dev.braid.core.metadata.StoredMarkers.Entry;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,14 +56,10 @@ class OutstandingMarkersTest {
   }
 
   @Test
-  void storedFormatIsStable() {
+  void markerIsCapturedForItsCandidateWithTheEndOfItsBlock() {
     markers.addMarker(1, new Marker(-1, 2));
-    ByteWriter writer = new ByteWriter();
-    markers.captureMarkers().writeTo(writer);
 
-    assertThat(HexFormat.of().formatHex(writer.toByteArray()))
-        .isEqualTo("00020001ffffffffffffffff018030");
-    assertThat(StoredMarkers.readFrom(new ByteReader(writer.toByteArray())))
-        .isEqualTo(markers.captureMarkers());
+    assertThat(markers.captureMarkers())
+        .isEqualTo(new StoredMarkers(0, List.of(List.of(), List.of(new Entry(-1, 1, 6144)))));
   }
 }

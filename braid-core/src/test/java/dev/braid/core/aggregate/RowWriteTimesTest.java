@@ -2,12 +2,13 @@ package dev.braid.core.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
+import dev.braid.core.metadata.StoredExpiry;
 import org.junit.jupiter.api.Test;
 
 class RowWriteTimesTest {
   private long nowMillis;
-  private final RowWriteTimes times = new RowWriteTimes(() -> nowMillis, Optional.empty());
+  private final RowWriteTimes times =
+      new RowWriteTimes(() -> nowMillis, StoredExpiry.WriteTimes.createInitial());
 
   @Test
   void mergedEntriesErrOnlyTowardThePastAndByLittle() {

@@ -2,6 +2,7 @@ package dev.braid.core.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.metadata.StoredResultState;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -40,7 +41,7 @@ class WindowOffsetsTest {
   private static WindowOffsets recordRows(long[] endMillis) {
     WindowOffsets offsets = new WindowOffsets();
     for (int offset = 0; offset < endMillis.length; offset++) {
-      offsets.addEntry(new WindowOffsets.Entry(endMillis[offset], offset + 1L, 0));
+      offsets.addEntry(new StoredResultState.Entry(endMillis[offset], offset + 1L, 0));
     }
     return offsets;
   }

@@ -53,11 +53,11 @@ class HotKeyDetectorTest {
     HotKeyDetector detector = new HotKeyDetector(THRESHOLD, 1, 0);
     readOffsets(detector, 0, BLOCK_SIZE / 2, HotKeyDetectorTest::getSkewedHash);
     ByteWriter checkpoint = new ByteWriter();
-    detector.writeTo(checkpoint);
+    detector.captureState().writeTo(checkpoint);
 
     HotKeyDetector restored =
-        HotKeyDetector.readFrom(
-            new ByteReader(checkpoint.toByteArray()), /* metadataVersion= */ 4, THRESHOLD, 1, 0);
+        new HotKeyDetector(
+            THRESHOLD, StoredHotKeys.readFrom(new ByteReader(checkpoint.toByteArray())), 0);
     readOffsets(restored, BLOCK_SIZE / 2, BLOCK_SIZE, offset -> offset);
 
     assertThat(listHotBlocks(restored, 0, 1)).containsExactly(1);
@@ -87,14 +87,10 @@ class HotKeyDetectorTest {
         limited.limitSample(0, windowCount, 0, rules);
         readWindows(limited, fromOffset, fromOffset + BLOCK_SIZE / 2, windowCount, firstHotOffset);
         ByteWriter checkpoint = new ByteWriter();
-        limited.writeTo(checkpoint);
+        limited.captureState().writeTo(checkpoint);
         limited =
-            HotKeyDetector.readFrom(
-                new ByteReader(checkpoint.toByteArray()),
-                /* metadataVersion= */ 4,
-                THRESHOLD,
-                1,
-                0);
+            new HotKeyDetector(
+                THRESHOLD, StoredHotKeys.readFrom(new ByteReader(checkpoint.toByteArray())), 0);
       }
       limited.completeBlock(0, rules);
 

@@ -133,10 +133,10 @@ class HotKeyThresholdTest {
         }
       }
       ByteWriter checkpoint = new ByteWriter();
-      detector.writeTo(checkpoint);
+      detector.captureState().writeTo(checkpoint);
       detector =
-          HotKeyDetector.readFrom(
-              new ByteReader(checkpoint.toByteArray()), /* metadataVersion= */ 4, threshold, 1, 0);
+          new HotKeyDetector(
+              threshold, StoredHotKeys.readFrom(new ByteReader(checkpoint.toByteArray())), 0);
       detector.completeBlock(block, rules);
       hotKeyCounts.add(detector.getHistory().getHotSet(block + 1).countKeys());
     }

@@ -78,7 +78,8 @@ class ChunkDecoderTest {
 
   private static byte[] captureMetadata(PartitionObserver observer) {
     ByteWriter metadata = new ByteWriter();
-    observer.captureMetadata(metadata);
+    observer.captureHotKeys().writeTo(metadata);
+    observer.getRejections().captureState().writeTo(metadata);
     return metadata.toByteArray();
   }
 

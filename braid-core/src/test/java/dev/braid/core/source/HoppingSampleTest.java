@@ -49,7 +49,8 @@ class HoppingSampleTest {
             createTopology(aggregateCount, windowCount), BLOCK_SIZE - 1, offset -> "s" + offset);
 
     ByteWriter metadata = new ByteWriter();
-    observer.captureMetadata(metadata);
+    observer.captureHotKeys().writeTo(metadata);
+    observer.getRejections().captureState().writeTo(metadata);
 
     return metadata.size();
   }

@@ -4,13 +4,17 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.SampleRecords;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.SourceMetadata;
+import dev.braid.core.metadata.StoredRejections;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SamplePlans;
 import dev.braid.core.record.RecordEvaluator;
@@ -38,10 +42,8 @@ class RejectionHistoryTest {
       chunk.addOutcome(offset, reason, evaluator, new EarlierGroups.Outcome(offset == 0, false));
       history.appendHistory(chunk);
     }
-    ByteWriter metadata = new ByteWriter();
-    history.writeTo(metadata);
 
-    TaskStatistics statistics = restoreStatistics(metadata.toByteArray(), 4);
+    TaskStatistics statistics = collectStatistics(history.captureState());
 
     assertThat(statistics.values()).containsEntry(TaskMetric.REJECTED_RECORDS, 2L);
     assertThat(statistics.values()).containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L);
@@ -54,7 +56,7 @@ class RejectionHistoryTest {
 
   @Test
   void countInMetadataOfVersion2AppliesToEveryView() {
-    TaskStatistics statistics = restoreStatistics(HexFormat.of().parseHex("0701090178"), 2);
+    TaskStatistics statistics = restoreVersion2Statistics("0701090178");
 
     assertThat(statistics.rejectedCountsByView())
         .isEqualTo(Map.of(FIRST_VIEW, 7L, FIRST_VIEW + 1, 7L));
@@ -64,7 +66,7 @@ class RejectionHistoryTest {
   /** The job's count omits shared records. No earlier view has rejected this one. */
   @Test
   void recordThatOnlyAnAddedViewRejectedUnderVersion2CountsForTheJob() {
-    TaskStatistics statistics = restoreStatistics(HexFormat.of().parseHex("0100"), 2);
+    TaskStatistics statistics = restoreVersion2Statistics("0100");
     Long sharedCount = statistics.values().get(TaskMetric.SHARED_REJECTED_RECORDS);
 
     expectFailure(
@@ -73,11 +75,19 @@ class RejectionHistoryTest {
         () -> assertThat(sharedCount).isEqualTo(0L));
   }
 
-  private static TaskStatistics restoreStatistics(byte[] metadata, int version) {
+  private static TaskStatistics restoreVersion2Statistics(String rejectionsHex) {
+    // The version, four offsets, no hot sets and two empty samples precede the rejections.
+    byte[] bytes = HexFormat.of().parseHex("0200000000000000" + rejectionsHex + "000000");
+    JobTopology job = SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
+    return collectStatistics(
+        ((SourceMetadata) MetadataCodec.decodeMetadata(bytes, job, TaskId.ofSource(0)))
+            .rejections());
+  }
+
+  private static TaskStatistics collectStatistics(StoredRejections stored) {
     TaskStatistics statistics =
         new TaskStatistics(1, TaskId.ofSource(0), 1, new HashMap<>(), List.of(), new ArrayList<>());
-    RejectionHistory.readFrom(new ByteReader(metadata, 0, metadata.length), version, 0, 2)
-        .collectStatistics(statistics, FIRST_VIEW);
+    new RejectionHistory(0, stored).collectStatistics(statistics, FIRST_VIEW);
     return statistics;
   }
 }

@@ -1,13 +1,12 @@
-package dev.braid.core.aggregate;
+package dev.braid.core.metadata;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.aggregate.MarkerSet.Entry;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The section of an owner's checkpoint metadata that holds its {@link OutstandingMarkers}.
+ * The section of an owner's checkpoint metadata that holds its outstanding markers (R9).
  *
  * <pre>
  * varint  gapCount
@@ -18,9 +17,9 @@ import java.util.List;
  *
  * @param gapCount how many of the job's accepted gaps the entries account for
  */
-record StoredMarkers(int gapCount, List<List<Entry>> entriesByCandidate) {
-  /** The first version of the checkpoint metadata that has this section. */
-  static final int FIRST_VERSION = 4;
+public record StoredMarkers(int gapCount, List<List<Entry>> entriesByCandidate) {
+  /** The key's slot may lack events of {@code partition} that lie before {@code endOffset}. */
+  public record Entry(long keyHash, int partition, long endOffset) {}
 
   static StoredMarkers readFrom(ByteReader reader) {
     StoredMarkers stored = new StoredMarkers(reader.readVarInt(), new ArrayList<>());

@@ -1,0 +1,51 @@
+package dev.braid.core.metadata;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.KeyRouter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint metadata of a partial task.
+ *
+ * @param mayPrecedeLostState whether the task had yet to replay events that it had once saved
+ * @param expiry null unless the view has a retention
+ */
+public record PartialMetadata(
+    StoredCursors cursors,
+    StoredChangeLog changeLog,
+    boolean mayPrecedeLostState,
+    @Nullable StoredPartialExpiry expiry)
+    implements ReceiverMetadata {
+  static PartialMetadata createInitial(JobTopology job, TaskId task) {
+    boolean hasRetention = job.plan().views().get(task.stage()).findExpiringWindow().isPresent();
+    return new PartialMetadata(
+        StoredCursors.INITIAL,
+        StoredChangeLog.EMPTY,
+        /* mayPrecedeLostState= */ false,
+        hasRetention
+            ? StoredPartialExpiry.createInitial(new KeyRouter(job).listOwners(task).size())
+            : null);
+  }
+
+  static PartialMetadata readSections(SectionReader sections) {
+    return new PartialMetadata(
+        sections.readSection(Section.CURSORS, StoredCursors::readFrom),
+        sections.readSection(Section.CHANGE_LOG, StoredChangeLog::readFrom),
+        sections.readSection(Section.MAY_PRECEDE_LOST_STATE, ByteReader::readBoolean),
+        sections
+            .readOptionalSection(Section.PARTIAL_EXPIRY, StoredPartialExpiry::readFrom)
+            .orElse(null));
+  }
+
+  void writeSections(SectionWriter sections) {
+    sections.writeSection(Section.CURSORS, cursors::writeTo);
+    sections.writeSection(Section.CHANGE_LOG, changeLog::writeTo);
+    sections.writeSection(
+        Section.MAY_PRECEDE_LOST_STATE, writer -> writer.writeBoolean(mayPrecedeLostState));
+    if (expiry != null) {
+      sections.writeSection(Section.PARTIAL_EXPIRY, expiry::writeTo);
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package dev.braid.core.metadata;
+
+/** The metadata of a task that applies the deltas of sources. */
+public sealed interface ReceiverMetadata extends TaskMetadata
+    permits PartialMetadata, OwnerMetadata {
+  StoredCursors cursors();
+}

@@ -1,0 +1,52 @@
+package dev.braid.core.metadata;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.state.Horizon;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partial task's copy of each owner's horizon (R13). Each array has one element for each owner.
+ *
+ * @param horizons up to where the task has discarded its rows
+ * @param discardedCounts the number of its events below those horizons
+ * @param eventCounts the number of events in its rows
+ * @param backups an element is null if the task has no backup of that owner's expiry
+ */
+public record StoredPartialExpiry(
+    long[] horizons,
+    long[] discardedCounts,
+    StoredWindowCounts eventCounts,
+    @Nullable ExpiryBackup[] backups) {
+  static StoredPartialExpiry createInitial(int ownerCount) {
+    long[] horizons = new long[ownerCount];
+    Arrays.fill(horizons, Horizon.NO_TIME);
+    return new StoredPartialExpiry(
+        horizons, new long[ownerCount], StoredWindowCounts.EMPTY, new ExpiryBackup[ownerCount]);
+  }
+
+  static StoredPartialExpiry readFrom(ByteReader reader) {
+    long[] horizons = reader.readSizedWords();
+    StoredPartialExpiry expiry =
+        new StoredPartialExpiry(
+            horizons,
+            reader.readSizedWords(),
+            StoredWindowCounts.readFrom(reader, horizons.length),
+            new ExpiryBackup[horizons.length]);
+    for (int owner = 0; owner < horizons.length; owner++) {
+      expiry.backups[owner] = ExpiryBackup.readNullable(reader);
+    }
+    return expiry;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeSizedWords(horizons);
+    writer.writeSizedWords(discardedCounts);
+    eventCounts.writeTo(writer);
+    for (ExpiryBackup backup : backups) {
+      ExpiryBackup.writeNullable(backup, writer);
+    }
+  }
+}

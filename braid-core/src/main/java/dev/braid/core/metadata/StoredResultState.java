@@ -1,0 +1,63 @@
+package dev.braid.core.metadata;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.ResultLoss;
+import dev.braid.core.placement.FieldCodec;
+import java.util.List;
+
+/**
+ * Where the result topics have the confirmed rows of an owner's windows (R10).
+ *
+ * @param losses the losses of expired rows that the operator has yet to accept
+ */
+public record StoredResultState(List<ResultLoss> losses, List<Partition> partitions) {
+  public static final StoredResultState EMPTY = new StoredResultState(List.of(), List.of());
+
+  /** The entries of one result partition. Both their times and their offsets ascend. */
+  public record Partition(int sink, int partition, List<Entry> entries) {
+    static Partition readFrom(ByteReader reader) {
+      return new Partition(
+          reader.readVarInt(), reader.readVarInt(), FieldCodec.readList(reader, Entry::readFrom));
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeVarLong(sink);
+      writer.writeVarLong(partition);
+      FieldCodec.writeList(writer, entries, (target, entry) -> entry.writeTo(target));
+    }
+  }
+
+  /**
+   * No row between the previous entry's offset and {@code offset} has a window that ends before
+   * {@code firstEndMillis}.
+   *
+   * @param leaderEpoch that of the record before {@code offset}
+   */
+  public record Entry(long firstEndMillis, long offset, int leaderEpoch) {
+    public Entry extendTo(Entry later) {
+      return new Entry(firstEndMillis, later.offset, later.leaderEpoch);
+    }
+
+    static Entry readFrom(ByteReader reader) {
+      return new Entry(
+          reader.readSignedVarLong(), reader.readVarLong(), (int) reader.readSignedVarLong());
+    }
+
+    void writeTo(ByteWriter writer) {
+      writer.writeSignedVarLong(firstEndMillis);
+      writer.writeVarLong(offset);
+      writer.writeSignedVarLong(leaderEpoch);
+    }
+  }
+
+  public static StoredResultState readFrom(ByteReader reader) {
+    return new StoredResultState(
+        ResultLoss.readList(reader), FieldCodec.readList(reader, Partition::readFrom));
+  }
+
+  public void writeTo(ByteWriter writer) {
+    ResultLoss.writeList(losses, writer);
+    FieldCodec.writeList(writer, partitions, (target, partition) -> partition.writeTo(target));
+  }
+}

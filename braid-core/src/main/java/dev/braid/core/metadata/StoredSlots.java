@@ -1,0 +1,28 @@
+package dev.braid.core.metadata;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+
+/**
+ * The totals of an owner's slots (R9). The slots themselves are in its rows.
+ *
+ * @param resetCounts for each candidate, how often a repair has reset it
+ * @param keyCount the number of keys that have a slot
+ * @param windowCounts with a retention, the sum of each candidate's slot versions, and then the
+ *     number of keys
+ */
+public record StoredSlots(long[] resetCounts, long keyCount, StoredWindowCounts windowCounts) {
+  static StoredSlots readFrom(ByteReader reader) {
+    long[] resetCounts = reader.readSizedWords();
+    return new StoredSlots(
+        resetCounts,
+        reader.readVarLong(),
+        StoredWindowCounts.readFrom(reader, resetCounts.length + 1));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeSizedWords(resetCounts);
+    writer.writeVarLong(keyCount);
+    windowCounts.writeTo(writer);
+  }
+}
