@@ -141,6 +141,9 @@ class ColdSlotScheduleTest {
     job = new ScriptedJob();
     job.produceKeyEvents(3 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
+    // A restore loads the rows in the newest checkpoint object, so the slot must precede that.
+    job.produceColdEvents(1, 1);
+    job.simulation.runFor(5 * SECOND);
     var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
     job.produceKeyEvents(2 * BLOCK_SIZE);
     job.readUntilKeyIsCurrent();

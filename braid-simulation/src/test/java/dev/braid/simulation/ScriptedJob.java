@@ -94,6 +94,9 @@ final class ScriptedJob {
     long storeLatencyNanos = 5 * MILLISECOND;
     CoordinatorSettings coordinator = CoordinatorSettings.DEFAULT;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
+
+    /** By default, a script ends before any periodic backup. */
+    long backupIntervalNanos = 10_000_000 * SECOND;
   }
 
   final Simulation simulation;
@@ -451,7 +454,7 @@ final class ScriptedJob {
                 task.crashHoldNanos(),
                 options.spillRowCount,
                 options.maxHotSetCount),
-            options.store,
+            options.store.withBackupInterval(options.backupIntervalNanos),
             options.bufferBudgetBytes);
     JobShape job =
         new JobShape(

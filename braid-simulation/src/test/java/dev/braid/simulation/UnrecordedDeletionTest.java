@@ -3,14 +3,13 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.fault.Damage;
-import dev.braid.simulation.fault.RepairOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,22 +37,12 @@ class UnrecordedDeletionTest {
     }
     job.simulation.runFor(5 * SECOND);
     puts.dropItems();
-    boolean hasFailed = job.getState(task) == TaskState.FAILED;
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).repairOnce();
-    job.runUntilRunning(SOURCE);
-    job.produceKeyEvents(5 * BLOCK_SIZE);
     job.simulation.runFor(10 * SECOND);
-    hasFailed |= job.getState(task) == TaskState.FAILED;
 
-    long version = job.readKey(job.getLoop(job.owner)).row().version();
-    long lostEventCount = hasFailed ? 0 : job.key.getEvents().size() - version;
-    String description = "lost events without a failure of the task";
-    if (deletesObjects) {
-      expectFailure(
-          "A deletion of a task's objects together with its source's can go unnoticed",
-          description,
-          () -> assertThat(lostEventCount).as(description).isZero());
-    }
-    assertThat(version).isEqualTo(job.key.getEvents().size());
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+    assertThat(job.readKey(job.getLoop(job.owner)))
+        .satisfiesAnyOf(
+            read -> assertThat(read.result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE),
+            read -> assertThat(read.row().version()).isEqualTo(job.key.getEvents().size()));
   }
 }

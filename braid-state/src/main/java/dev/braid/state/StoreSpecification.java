@@ -5,7 +5,7 @@ import dev.braid.state.table.RowMerger;
 /**
  * Identifies one epoch's store.
  *
- * @param prefix the task's object name prefix, ending with a slash; the store uses no other
+ * @param prefix the task's object name prefix, ending with a slash
  * @param stateName identifies the job and the task. Each checkpoint holds it, and the store
  *     restores none with another one.
  * @param merger the width and merge operation of {@link LazyTable} rows
@@ -20,9 +20,18 @@ public record StoreSpecification(
     RowMerger merger,
     int residentWidth,
     int residentBlobCount,
-    int jobId) {
-  /** Specifies a store whose resident rows have only words. */
+    int jobId,
+    BackupSpecification backup) {
+  /** Specifies a store whose resident rows have only words, and that has no periodic backup. */
   public StoreSpecification(String prefix, int epoch, RowMerger merger, int residentWidth) {
-    this(prefix, prefix, epoch, merger, residentWidth, 0, 0);
+    this(
+        prefix,
+        prefix,
+        epoch,
+        merger,
+        residentWidth,
+        0,
+        0,
+        new BackupSpecification("backups/" + prefix, 0, BackupSpecification.Fallback.BACKUP));
   }
 }

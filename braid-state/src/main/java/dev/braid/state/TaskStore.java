@@ -7,7 +7,8 @@ import java.util.function.Consumer;
  * The saved state of one epoch of a task. No method blocks, and transient storage failures are
  * retried without limit. Until {@link #isRestored}, only {@link #step}, {@link #getRestoredBytes}
  * and {@link #close} may be called. The store writes and deletes no object before the first {@link
- * #writeCheckpoint}, so a successor may open it before its predecessor is fenced (R6).
+ * #writeCheckpoint}, except to restore or fence its backup. So a successor may open it before its
+ * predecessor is fenced (R6).
  */
 public interface TaskStore {
   /**
@@ -40,6 +41,14 @@ public interface TaskStore {
    * onDeleted} may run during the call.
    */
   void deleteSupersededCheckpoints(Runnable onDeleted);
+
+  /**
+   * Returns why no checkpoint was readable, if the store has therefore used the backup or the empty
+   * state.
+   */
+  Optional<String> describeDamage();
+
+  TaskBackup getBackup();
 
   LazyTable getLazyTable();
 

@@ -29,6 +29,14 @@ public interface BlockingObjectStore extends AutoCloseable {
     return ObjectSummary.selectAfter(list(prefix), startAfter);
   }
 
+  default boolean copy(String source, String target) throws IOException {
+    Optional<StoredObject> stored = get(source);
+    if (stored.isPresent()) {
+      put(target, stored.get().content());
+    }
+    return stored.isPresent();
+  }
+
   void delete(String name) throws IOException;
 
   /** Does the work that would otherwise delay the first request. */

@@ -3,6 +3,8 @@ package dev.braid.connectors.storage;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -262,6 +264,11 @@ public final class ObjectStorePool implements AutoCloseable {
         String prefix, String startAfter, Callback<List<ObjectSummary>> callback) {
       submitRequest(
           RequestClass.READ, "list", prefix, () -> store.listAfter(prefix, startAfter), callback);
+    }
+
+    @Override
+    public void copy(String source, String target, Callback<Boolean> callback) {
+      submitRequest(RequestClass.COPY, "copy", target, () -> store.copy(source, target), callback);
     }
 
     @Override

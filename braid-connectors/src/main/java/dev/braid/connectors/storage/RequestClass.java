@@ -22,6 +22,9 @@ enum RequestClass {
   /** Segments for restores and compactions: over 1 GiB/s, at 50 MB/s for each connection. */
   DOWNLOAD(32),
 
+  /** Backups. A store without a copy operation holds one segment in memory for each thread. */
+  COPY(8),
+
   DELETE(16);
 
   private static final int MIN_DOWNLOAD_BYTES = 1 << 20;

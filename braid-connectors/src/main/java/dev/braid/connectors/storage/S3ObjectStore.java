@@ -40,6 +40,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3ObjectStore implements BlockingObjectStore {
   private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final String NO_SUCH_KEY = "NoSuchKey";
 
   /** Directory buckets do not support the parameter {@code start-after}. */
@@ -176,6 +177,30 @@ final class S3ObjectStore implements BlockingObjectStore {
     // Directory buckets do not sort their listings.
     objects.sort(Comparator.comparing(ObjectSummary::name));
     return objects;
+  }
+
+  @Override
+  public boolean copy(String source, String target) throws IOException {
+    String sourceKey = location.resolveName(source);
+    String targetKey = location.resolveName(target);
+    try {
+      client.copyObject(
+          request ->
+              request
+                  .sourceBucket(location.bucket())
+                  .sourceKey(sourceKey)
+                  .destinationBucket(location.bucket())
+                  .destinationKey(targetKey));
+      return true;
+    } catch (SdkException failure) {
+      if (hasErrorCode(failure, NO_SUCH_KEY)) {
+        return false;
+      }
+      if (hasStatus(failure, NOT_IMPLEMENTED)) {
+        return BlockingObjectStore.super.copy(source, target);
+      }
+      throw describeFailure("COPY", targetKey, failure);
+    }
   }
 
   @Override

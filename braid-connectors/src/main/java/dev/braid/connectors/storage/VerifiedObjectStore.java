@@ -73,6 +73,11 @@ public final class VerifiedObjectStore implements BlockingObjectStore {
   }
 
   @Override
+  public boolean copy(String source, String target) throws IOException {
+    return sendRequest(store -> store.copy(source, target));
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     sendRequest(
         store -> {

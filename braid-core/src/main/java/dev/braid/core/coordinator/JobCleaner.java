@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -14,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +77,10 @@ final class JobCleaner {
       sweeps
           .pollDueJob()
           .ifPresent(
-              uniqueName -> listObjects(formatPrefix(uniqueName), () -> {}, this::handleFailure));
+              uniqueName -> {
+                remainingPrefixes.add(formatBackupPrefix(uniqueName));
+                listObjects(formatPrefix(uniqueName), () -> {}, this::handleFailure);
+              });
     }
   }
 
@@ -90,23 +95,44 @@ final class JobCleaner {
     return "jobs/" + uniqueName + "/";
   }
 
-  /** If the job's listing times out, its tasks are deleted separately before the next one. */
+  private static String formatBackupPrefix(String uniqueName) {
+    return "backups/" + uniqueName + "/";
+  }
+
   private void listJobObjects(JobState job) {
     JobTopology topology = job.getTopology();
-    long startNanos = clock.getNanos();
-    listObjects(
-        formatPrefix(topology.uniqueName()),
+    Runnable onCleaned =
         () -> {
           cleanedJobId = job.getId();
           tombstones.storeTombstone(topology);
-        },
+        };
+    listTaskObjects(
+        topology,
+        formatPrefix(topology.uniqueName()),
+        topology::getStoragePrefix,
+        () ->
+            listTaskObjects(
+                topology,
+                formatBackupPrefix(topology.uniqueName()),
+                topology::getBackupPrefix,
+                onCleaned));
+  }
+
+  /** If the job's listing times out, its tasks are deleted separately before the next one. */
+  private void listTaskObjects(
+      JobTopology topology,
+      String jobPrefix,
+      Function<TaskId, String> getTaskPrefix,
+      Runnable onEmpty) {
+    long startNanos = clock.getNanos();
+    listObjects(
+        jobPrefix,
+        onEmpty,
         failure -> {
           if (clock.getNanos() - startNanos < SLOW_LISTING_NANOS) {
             handleFailure(failure);
           } else {
-            topology
-                .listTasks()
-                .forEach(task -> remainingPrefixes.add(topology.getStoragePrefix(task)));
+            topology.listTasks().forEach(task -> remainingPrefixes.add(getTaskPrefix.apply(task)));
             completeRequest();
           }
         });

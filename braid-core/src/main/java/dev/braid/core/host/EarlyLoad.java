@@ -52,7 +52,8 @@ final class EarlyLoad {
                 assignment.task(),
                 epoch,
                 /* isLoadedAfterFence= */ false,
-                action -> eventHandler.accept(action)));
+                action -> eventHandler.accept(action)),
+            /* isLoadedAfterFence= */ false);
   }
 
   /** Returns whether this is the load that {@code epoch} would begin with in {@code placement}. */

@@ -15,10 +15,15 @@ import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.BackupSpecification;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskBackup;
 import dev.braid.state.TaskStore;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +32,20 @@ import org.jspecify.annotations.Nullable;
  * message of each sender in between is kept, since it is a subscription that the task needs first.
  */
 final class LoadedTask {
+  /** A source's state is small, and its partition waits while a restored source reads again. */
+  private static final int SOURCE_BACKUPS_PER_INTERVAL = 10;
 
   private final HostEnvironment environment;
   private final TaskContext context;
   private final JobTopology loadedTopology;
+  private final boolean isLoadedAfterFence;
   private final @Nullable TaskStore store;
   private final Map<TaskId, Message> earlyMessages = new LinkedHashMap<>();
   private @Nullable Task task;
   private @Nullable KeyOwnershipCheck ownershipCheck;
 
-  LoadedTask(HostEnvironment environment, TaskContext context) {
+  LoadedTask(HostEnvironment environment, TaskContext context, boolean isLoadedAfterFence) {
+    this.isLoadedAfterFence = isLoadedAfterFence;
     this.environment = environment;
     this.context = context;
     this.loadedTopology = context.getTopology();
@@ -47,7 +56,10 @@ final class LoadedTask {
                 .stores()
                 .openStore(
                     specifyStore(
-                        context.getPlacement().getTopology(), context.getId(), context.getEpoch()),
+                        context.getPlacement().getTopology(),
+                        context.getId(),
+                        context.getEpoch(),
+                        chooseFallback()),
                     context::requestStep);
   }
 
@@ -102,14 +114,36 @@ final class LoadedTask {
     }
   }
 
-  /** Finds out whether the checkpoint that was loaded before the fence is still the newest (R6). */
+  /**
+   * Finds out, after the fence, whether the loaded checkpoint is still the newest (R6). An owner
+   * that seals windows also fences its backup manifest (R14). {@code onResult} may run during the
+   * call.
+   */
   void checkStillNewest(Consumer<Boolean> onResult) {
-    if (store == null) {
-      onResult.accept(true);
-    } else {
-      store.checkNoNewerCheckpoint(
-          isNewest -> context.handleEvent(() -> onResult.accept(isNewest)));
+    List<Consumer<Consumer<Boolean>>> checks = new ArrayList<>();
+    if (store != null && !isLoadedAfterFence) {
+      checks.add(store::checkNoNewerCheckpoint);
     }
+    if (store != null && sealsWindows() && !context.isFirstEpoch()) {
+      checks.add(store.getBackup()::fenceManifest);
+    }
+    if (checks.isEmpty()) {
+      onResult.accept(true);
+    }
+    List<Boolean> results = new ArrayList<>();
+    Consumer<Boolean> onCheck =
+        isNewest -> {
+          results.add(isNewest);
+          if (results.size() == checks.size()) {
+            context.handleEvent(() -> onResult.accept(!results.contains(false)));
+          }
+        };
+    checks.forEach(check -> check.accept(onCheck));
+  }
+
+  /** Returns the backup of a task that is restored and has state. */
+  Optional<TaskBackup> findBackup() {
+    return store == null || task == null ? Optional.empty() : Optional.of(store.getBackup());
   }
 
   void handleMessage(Message message) {
@@ -135,6 +169,18 @@ final class LoadedTask {
     if (store != null) {
       store.close();
     }
+  }
+
+  private boolean sealsWindows() {
+    TaskId id = context.getId();
+    return id.kind() == TaskKind.AGGREGATE
+        && loadedTopology.plan().views().get(id.stage()).findExpiringWindow().isPresent();
+  }
+
+  private BackupSpecification.Fallback chooseFallback() {
+    return isLoadedAfterFence
+        ? BackupSpecification.Fallback.BACKUP
+        : BackupSpecification.Fallback.NONE;
   }
 
   private boolean pollOwnershipCheck(TaskStore restoredStore) {
@@ -181,7 +227,8 @@ final class LoadedTask {
         + (resetCount == 0 ? "" : "/reset-" + resetCount);
   }
 
-  static StoreSpecification specifyStore(JobTopology topology, TaskId id, int epoch) {
+  static StoreSpecification specifyStore(
+      JobTopology topology, TaskId id, int epoch, BackupSpecification.Fallback fallback) {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
     int residentRowCount = id.kind() == TaskKind.AGGREGATE ? topology.parallelism().fanOut() : 1;
     return new StoreSpecification(
@@ -191,6 +238,10 @@ final class LoadedTask {
         id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
         residentRowCount * layout.view().getWidth(),
         residentRowCount * layout.view().getBlobCount(),
-        topology.id());
+        topology.id(),
+        new BackupSpecification(
+            topology.getBackupPrefix(id),
+            id.kind() == TaskKind.SOURCE ? SOURCE_BACKUPS_PER_INTERVAL : 1,
+            fallback));
   }
 }

@@ -12,6 +12,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.source.RepairedPartition;
 import dev.braid.core.source.SourceWarmUp;
 import dev.braid.core.task.TaskSettings;
+import dev.braid.state.BackupSpecification;
 import dev.braid.state.StatePreloader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,7 +67,9 @@ final class TaskPreloader {
             ? null
             : environment
                 .stores()
-                .openPreloader(LoadedTask.specifyStore(topology, task, 0), this::requestStep);
+                .openPreloader(
+                    LoadedTask.specifyStore(topology, task, 0, BackupSpecification.Fallback.NONE),
+                    this::requestStep);
     input =
         task.kind() == TaskKind.SOURCE
             ? RepairedPartition.openPartition(

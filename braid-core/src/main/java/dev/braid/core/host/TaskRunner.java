@@ -23,6 +23,7 @@ import dev.braid.state.UnreadableSegmentException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -221,6 +222,15 @@ final class TaskRunner {
     if (current != null && task != null) {
       statistics.values().put(TaskMetric.RESTORE_PENDING_BYTES, current.getPendingBytes());
       statistics.values().put(TaskMetric.STATE_BYTES, current.getStateBytes());
+      current
+          .findBackup()
+          .ifPresent(
+              backup ->
+                  statistics
+                      .values()
+                      .put(
+                          TaskMetric.BACKUP_AGE_MILLIS,
+                          TimeUnit.NANOSECONDS.toMillis(backup.getAgeNanos())));
       executor.collectStatistics(statistics);
       task.collectStatistics(statistics);
     }
@@ -327,7 +337,7 @@ final class TaskRunner {
     if (loaded == null && (assignment.isFenced() || !hasLoadedBeforeFence)) {
       isLoadedAfterFence = assignment.isFenced();
       hasLoadedBeforeFence |= !isLoadedAfterFence;
-      loaded = new LoadedTask(environment, createContext(this::handleEvent));
+      loaded = new LoadedTask(environment, createContext(this::handleEvent), isLoadedAfterFence);
     }
   }
 
@@ -344,14 +354,14 @@ final class TaskRunner {
 
   private void maybeStartTask(LoadedTask current, Task task) {
     current.checkEpochIsUnused();
-    if (isLoadedAfterFence) {
-      startTask(task);
-    } else if (!isCheckingNewest) {
+    if (!isCheckingNewest) {
       isCheckingNewest = true;
       current.checkStillNewest(
           isNewest -> {
             if (isNewest) {
               startTask(task);
+            } else if (isLoadedAfterFence) {
+              restart(0, "its backup is newer than the restored checkpoint");
             } else {
               discardLoadedTask();
             }
@@ -431,6 +441,7 @@ final class TaskRunner {
     if (loaded != null) {
       loaded.close();
       loaded = null;
+      isCheckingNewest = false;
       replays.setSource(null);
     }
   }

@@ -289,13 +289,23 @@ public record JobTopology(
    * space. Each rebuild starts under an empty prefix.
    */
   public String getStoragePrefix(TaskId task) {
+    return "jobs/" + formatTaskPath(task);
+  }
+
+  /**
+   * Backups have a top-level prefix of their own, so that a deletion of {@code jobs/} omits them.
+   */
+  public String getBackupPrefix(TaskId task) {
+    return "backups/" + formatTaskPath(task);
+  }
+
+  private String formatTaskPath(TaskId task) {
     String taskName = getTaskName(task);
     byte[] nameBytes = taskName.getBytes(StandardCharsets.UTF_8);
     long hash = KeyHash.hashKey(nameBytes, 0, nameBytes.length);
     int rebuildCount = repairs.countRebuilds(task);
     String suffix = rebuildCount == 0 ? "" : "-rebuild-" + rebuildCount;
-    return String.format(
-        Locale.ROOT, "jobs/%s/%04x-%s%s/", uniqueName, hash & 0xFFFF, taskName, suffix);
+    return String.format(Locale.ROOT, "%s/%04x-%s%s/", uniqueName, hash & 0xFFFF, taskName, suffix);
   }
 
   private static List<Long> padOffsets(List<Long> offsets, int partitionCount) {

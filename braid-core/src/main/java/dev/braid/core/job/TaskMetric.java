@@ -47,6 +47,9 @@ public enum TaskMetric {
   CHECKPOINTS(true, "Confirmed checkpoints."),
   CHECKPOINT_AGE_MILLIS(
       false, "Time since the last confirmed checkpoint, or since the epoch's start."),
+  BACKUP_AGE_MILLIS(
+      false,
+      "Time since the last refresh of the backup began, or without one since the epoch's start."),
   RESTORE_PENDING_BYTES(false, "Bytes of the restored checkpoint that are not downloaded yet."),
   RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch.");
 

@@ -288,9 +288,10 @@ class JobOperationsTest {
     String prefix = topology.getStoragePrefix(task);
     IntStream.range(0, 50).forEach(index -> cluster.store.putObject(prefix + index, new byte[1]));
     cluster.store.putObject("jobs/other/0", new byte[1]);
+    cluster.store.putObject(topology.getBackupPrefix(task) + "manifest", new byte[1]);
     cluster.network.isolateProcesses(worker);
     cluster.scheduler.scheduleEvent(
-        TestScheduler.toNanos(1500), () -> assertThat(cluster.store.objects).hasSize(52));
+        TestScheduler.toNanos(1500), () -> assertThat(cluster.store.objects).hasSize(53));
 
     cluster.cancelJob(true);
 

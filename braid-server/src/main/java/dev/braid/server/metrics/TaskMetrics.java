@@ -79,7 +79,7 @@ public final class TaskMetrics {
           EXPIRY_HORIZON_MILLIS,
           OLDEST_LIVE_ROW_MILLIS ->
           Math::min;
-      case CHECKPOINT_AGE_MILLIS, BUFFER_LIMIT_BYTES -> Math::max;
+      case CHECKPOINT_AGE_MILLIS, BACKUP_AGE_MILLIS, BUFFER_LIMIT_BYTES -> Math::max;
       default -> Long::sum;
     };
   }

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * P4: a task's store requests stay in its own prefix, and no task outside the {@link FaultScope}
+ * P4: a task's store requests stay in its own prefixes, and no task outside the {@link FaultScope}
  * gets a new epoch, except one for each planned move. An added sink permits one move of each owner.
  */
 public final class LocalRecoveryChecker {
@@ -101,7 +101,8 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
-    if (!request.target().startsWith(store.prefix())) {
+    if (!request.target().startsWith(store.prefix())
+        && !request.target().startsWith(store.backup().prefix())) {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
     }

@@ -4,6 +4,8 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ObjectStore.ObjectSummary;
+import dev.braid.state.object.ObjectStore.StoredObject;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +65,19 @@ final class BucketClient implements ObjectStore {
   @Override
   public void list(String prefix, Callback<List<ObjectSummary>> callback) {
     listPages(prefix, new ArrayList<>(), callback);
+  }
+
+  @Override
+  public void copy(String source, String target, Callback<Boolean> callback) {
+    sendRequest(
+        "copy",
+        target,
+        () -> {
+          Optional<StoredObject> stored = bucket.findObject(source);
+          stored.ifPresent(object -> bucket.putObject(target, object.content()));
+          return stored.isPresent();
+        },
+        callback);
   }
 
   @Override

@@ -74,6 +74,11 @@ public record Manifest(
     }
   }
 
+  public Manifest withMetadata(byte[] newMetadata) {
+    return new Manifest(
+        id, lazyWidth, residentWidth, runs, residentSections, newMetadata, stateName);
+  }
+
   /** Returns the resident sections and each segment's index, which is the end of the segment. */
   public List<Section> listSections() {
     List<Section> sections = new ArrayList<>(residentSections);

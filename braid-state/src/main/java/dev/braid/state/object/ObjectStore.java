@@ -60,6 +60,23 @@ public interface ObjectStore {
             callback::handleFailure));
   }
 
+  /**
+   * Writes the content of {@code source} to {@code target}, which shares no storage with it. The
+   * result is false if {@code source} does not exist.
+   */
+  default void copy(String source, String target, Callback<Boolean> callback) {
+    Callback<String> onWritten =
+        Callback.of(tag -> callback.handleSuccess(true), callback::handleFailure);
+    get(
+        source,
+        Callback.of(
+            stored ->
+                stored.ifPresentOrElse(
+                    object -> put(target, object.content(), onWritten),
+                    () -> callback.handleSuccess(false)),
+            callback::handleFailure));
+  }
+
   /** Deletes an object if it exists. The result is {@code name}. */
   void delete(String name, Callback<String> callback);
 }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class CachePreloader implements StatePreloader {
   private static final int MAX_RUNNING_DOWNLOADS = 4;
 
-  /** Puts these downloads behind those of every restoring task. */
-  private static final long FIRST_POSITION = 1L << 50;
-
   /**
    * The restore budget is divided by the workers' pending bytes. A preload counts only this part of
    * its bytes, so that it also yields to the restoring tasks of other workers.
@@ -135,7 +132,7 @@ final class CachePreloader implements StatePreloader {
           if (obsolete.remove(segment.descriptor.getObject()) == null) {
             segment.isDownloadPending = true;
             context.addPendingBytes(computePendingBytes(segment.descriptor));
-            segment.downloadPosition = FIRST_POSITION + context.getPendingBytes();
+            segment.downloadPosition = DownloadQueue.PRELOAD_POSITION + context.getPendingBytes();
             queue.add(segment);
           }
         }

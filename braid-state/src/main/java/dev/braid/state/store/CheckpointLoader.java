@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.state.BackupSpecification;
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
@@ -19,13 +20,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the newest readable checkpoint of a task, and loads its manifest and resident table. */
+/**
+ * Finds the newest readable checkpoint of a task, and loads its manifest and resident table. If
+ * none is readable, it copies the objects of the backup to the task's prefix and searches again
+ * (R14).
+ */
 final class CheckpointLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLoader.class);
   private static final int MAX_REPORTED_PROBLEMS = 8;
 
   private final StoreContext context;
   private final ObjectListing listing;
+  private final BackupManifestRegister backup;
+
+  /** Why no checkpoint was readable before the backup's objects were copied, or null until then. */
+  private final @Nullable String damage;
+
   private final List<ObjectName> candidates;
   private final Consumer<Result> onLoaded;
   private final List<String> problems = new ArrayList<>();
@@ -41,23 +51,60 @@ final class CheckpointLoader {
     }
   }
 
-  /** The outcome of opening. {@code checkpoint} is null for a task that has never stored one. */
-  record Result(ObjectListing listing, @Nullable Checkpoint checkpoint, ResidentRows resident) {}
+  /** The outcome of opening. {@code checkpoint} is null for a task that starts empty. */
+  record Result(
+      ObjectListing listing,
+      @Nullable Checkpoint checkpoint,
+      ResidentRows resident,
+      BackupManifestRegister backup,
+      @Nullable String damage) {}
 
-  private CheckpointLoader(StoreContext context, ObjectListing listing, Consumer<Result> onLoaded) {
+  private CheckpointLoader(
+      StoreContext context,
+      ObjectListing listing,
+      BackupManifestRegister backup,
+      @Nullable String damage,
+      Consumer<Result> onLoaded) {
     this.context = context;
     this.listing = listing;
-    this.candidates = listing.listCheckpoints();
+    this.backup = backup;
+    this.damage = damage;
+    this.candidates =
+        listing.listCheckpoints().stream()
+            .filter(name -> backup.getManifest().permitsRestore(name.getCheckpointId()))
+            .toList();
     this.onLoaded = onLoaded;
   }
 
   static void loadCheckpoint(StoreContext context, Consumer<Result> onLoaded) {
-    context.listObjects(listing -> loadCheckpoint(context, listing, onLoaded));
+    startSearch(context, null, onLoaded);
   }
 
+  /** Ignores the backup, so the result is only good for filling the disk cache. */
   static void loadCheckpoint(
       StoreContext context, ObjectListing listing, Consumer<Result> onLoaded) {
-    new CheckpointLoader(context, listing, onLoaded).startLoading();
+    new CheckpointLoader(context, listing, new BackupManifestRegister(context), null, onLoaded)
+        .startLoading();
+  }
+
+  /** Lists the task's prefix and reads the backup manifest concurrently. */
+  private static void startSearch(
+      StoreContext context, @Nullable String damage, Consumer<Result> onLoaded) {
+    BackupManifestRegister backup = new BackupManifestRegister(context);
+    List<ObjectListing> listings = new ArrayList<>(1);
+    int[] pendingCount = {2};
+    Runnable onReply =
+        () -> {
+          if (--pendingCount[0] == 0) {
+            new CheckpointLoader(context, listings.get(0), backup, damage, onLoaded).startLoading();
+          }
+        };
+    context.listObjects(
+        listing -> {
+          listings.add(listing);
+          onReply.run();
+        });
+    backup.readManifest(onReply);
   }
 
   private void startLoading() {
@@ -68,11 +115,21 @@ final class CheckpointLoader {
     // Only the first checkpoint's segments can be stored before any checkpoint object.
     Optional<ObjectName> orphan =
         listing.sizes().keySet().stream().filter(name -> name.sequence() > 1).findFirst();
-    if (orphan.isPresent()) {
+    Manifest copied = backup.getManifest().checkpoint();
+    if (copied != null) {
+      rejectCandidate(ObjectName.ofCheckpoint(copied.id()) + " and all later ones are missing");
+    } else if (backup.getDamage() != null) {
+      rejectCandidate("none exists");
+    } else if (orphan.isPresent()) {
       rejectCandidate(orphan.get() + " exists, but the checkpoint object before it does not");
     } else {
-      onLoaded.accept(new Result(listing, null, new ResidentRows(context.specification)));
+      loadEmptyState(null);
     }
+  }
+
+  private void loadEmptyState(@Nullable String cause) {
+    onLoaded.accept(
+        new Result(listing, null, new ResidentRows(context.specification), backup, cause));
   }
 
   private ObjectName getCandidate() {
@@ -86,7 +143,12 @@ final class CheckpointLoader {
 
   private void readCandidate(int attempt) {
     ObjectName name = getCandidate();
-    boolean isNewest = problems.isEmpty();
+    Manifest copied = backup.getManifest().checkpoint();
+    // A checkpoint is copied only after the next one is confirmed.
+    boolean isNewest =
+        problems.isEmpty()
+            && damage == null
+            && (copied == null || !copied.id().equals(name.getCheckpointId()));
     context.getObject(
         name,
         stored -> {
@@ -178,7 +240,7 @@ final class CheckpointLoader {
 
       context.decodeInBackground(
           () -> ResidentRows.decodeRows(context.specification, sections, contents),
-          resident -> onLoaded.accept(new Result(listing, checkpoint, resident)),
+          resident -> onLoaded.accept(new Result(listing, checkpoint, resident, backup, damage)),
           corruption -> handleCorruption(sections.get(0).object(), corruption, attempt));
       return;
     }
@@ -223,21 +285,64 @@ final class CheckpointLoader {
     context.listObjects(
         current -> {
           if (!current.equals(listing)) {
-            new CheckpointLoader(context, current, onLoaded).startLoading();
+            new CheckpointLoader(context, current, backup, damage, onLoaded).startLoading();
             return;
           }
           problems.add(problem);
           String prefix = context.specification.prefix();
           if (problems.size() >= candidates.size()) {
-            throw new PermanentFailureException(
+            handleNoCheckpoint(
                 "no checkpoint under "
                     + prefix
                     + " is readable: "
-                    + String.join("; ", problems.stream().limit(MAX_REPORTED_PROBLEMS).toList()),
-                Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
+                    + String.join("; ", problems.stream().limit(MAX_REPORTED_PROBLEMS).toList()));
+            return;
           }
           LOGGER.warn("falling back to an older checkpoint under {}: {}", prefix, problem);
           loadCandidate(1);
         });
+  }
+
+  private void handleNoCheckpoint(String cause) {
+    BackupSpecification.Fallback fallback = context.specification.backup().fallback();
+    Manifest copied = backup.getManifest().checkpoint();
+    if (fallback == BackupSpecification.Fallback.NONE || damage != null) {
+      throw createLossFailure(cause);
+    }
+    if (copied != null) {
+      restoreBackup(copied, cause);
+    } else if (backup.getDamage() != null) {
+      throw createLossFailure(backup.getDamage() + ", and " + cause);
+    } else if (fallback == BackupSpecification.Fallback.BACKUP_OR_EMPTY) {
+      LOGGER.warn("replaying all input, because the task has no backup yet, and {}", cause);
+      loadEmptyState(cause);
+    } else {
+      throw createLossFailure("the task has no backup, and " + cause);
+    }
+  }
+
+  /** The backup's runs may also make a newer checkpoint readable again. */
+  private void restoreBackup(Manifest copied, String cause) {
+    String backupPrefix = context.specification.backup().prefix();
+    LOGGER.warn("restoring the backup under {}, because {}", backupPrefix, cause);
+    context.restorePermit.releasePermit();
+    new CheckpointCopy(
+            context,
+            backupPrefix,
+            context.specification.prefix(),
+            listing,
+            unreadableObjects -> {
+              if (!unreadableObjects.isEmpty()) {
+                throw createLossFailure(
+                    "the backup's object %s%s is corrupt or missing, and %s"
+                        .formatted(backupPrefix, unreadableObjects.get(0), cause));
+              }
+              startSearch(context, cause, onLoaded);
+            })
+        .startRestore(CheckpointPart.listParts(copied));
+  }
+
+  private static PermanentFailureException createLossFailure(String cause) {
+    return new PermanentFailureException(cause, Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
   }
 }

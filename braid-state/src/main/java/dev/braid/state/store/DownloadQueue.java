@@ -19,6 +19,9 @@ final class DownloadQueue {
   /** A download counts in the window once for each this part of a full segment. */
   static final int UNITS_PER_SEGMENT = 8;
 
+  /** Puts a download behind those of every restoring task. */
+  static final long PRELOAD_POSITION = 1L << 50;
+
   private static final int NO_RANK = -1;
 
   /** How far the byte budget may be in debt when a download starts. */
@@ -29,10 +32,15 @@ final class DownloadQueue {
   private final StoreContext context;
   private final AtomicIntegerArray waitingStoreCounts;
   private final PriorityQueue<Download> queue =
-      new PriorityQueue<>(1, Comparator.comparingLong(each -> each.segment().downloadPosition));
+      new PriorityQueue<>(1, Comparator.comparingLong(Download::position));
   private int announcedRank = NO_RANK;
 
-  private record Download(Segment segment, Consumer<Runnable> start) {}
+  private record Download(
+      long position,
+      int dataBytes,
+      boolean isInRecentRun,
+      boolean isSmall,
+      Consumer<Runnable> start) {}
 
   DownloadQueue(StoreContext context, AtomicIntegerArray waitingStoreCounts) {
     this.context = context;
@@ -41,7 +49,20 @@ final class DownloadQueue {
 
   /** {@code start} gets the action to run when the segment has arrived. */
   void addDownload(Segment segment, Consumer<Runnable> start) {
-    queue.add(new Download(segment, start));
+    queue.add(
+        new Download(
+            segment.downloadPosition,
+            segment.descriptor.dataBytes(),
+            segment.isInRecentRun,
+            segment.isSmall,
+            start));
+  }
+
+  /**
+   * Adds a download that no lookup waits for, at {@link Segment#downloadPosition} {@code position}.
+   */
+  void addDownload(long position, int dataBytes, Consumer<Runnable> start) {
+    queue.add(new Download(position, dataBytes, false, false, start));
   }
 
   /**
@@ -51,19 +72,19 @@ final class DownloadQueue {
    */
   long startDownloads(long nowNanos, boolean isReaderWaiting) {
     while (!queue.isEmpty()) {
-      Segment segment = queue.element().segment();
-      if (!segment.isInRecentRun
+      Download download = queue.element();
+      if (!download.isInRecentRun()
           && (isReaderWaiting || !context.resources.fetchWindow.isIdle(Lane.RECENT_DOWNLOAD))) {
         announceRank(NO_RANK);
         return nowNanos + FetchSlots.POLL_NANOS;
       }
-      announceRank(Long.SIZE - Long.numberOfLeadingZeros(segment.downloadPosition));
-      int dataBytes = segment.descriptor.dataBytes();
-      Lane lane = segment.isInRecentRun ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
+      announceRank(Long.SIZE - Long.numberOfLeadingZeros(download.position()));
+      int dataBytes = download.dataBytes();
+      Lane lane = download.isInRecentRun() ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
       if (isLowerRankWaiting()
           || !context.resources.fetchWindow.hasRoom(lane, nowNanos)
           || !context.resources.restoreBytes.tryAcquireUnits(
-              nowNanos, dataBytes, getBurstNanos(segment))) {
+              nowNanos, dataBytes, getBurstNanos(download))) {
         return nowNanos + FetchSlots.POLL_NANOS;
       }
       long units = 1 + (dataBytes - 1L) * UNITS_PER_SEGMENT / context.settings.segmentBytes();
@@ -81,11 +102,11 @@ final class DownloadQueue {
   }
 
   /** Even readers wait for a small recent segment, so it only counts against the budget. */
-  private static long getBurstNanos(Segment segment) {
-    if (!segment.isInRecentRun) {
+  private static long getBurstNanos(Download download) {
+    if (!download.isInRecentRun()) {
       return BURST_NANOS;
     }
-    return segment.isSmall ? Long.MAX_VALUE : RECENT_RUN_BURST_NANOS;
+    return download.isSmall() ? Long.MAX_VALUE : RECENT_RUN_BURST_NANOS;
   }
 
   private boolean isLowerRankWaiting() {

@@ -30,6 +30,7 @@ final class GarbageCollector {
   private final Set<ObjectName> doomedObjects = new HashSet<>();
   private final ArrayDeque<ObjectName> dueObjects = new ArrayDeque<>(0);
   private @Nullable Set<ObjectName> confirmedObjects;
+  private Set<ObjectName> pinnedObjects = Set.of();
   private long nextListingNanos;
   private int runningDeleteCount;
 
@@ -95,6 +96,14 @@ final class GarbageCollector {
     scheduleDeletes();
   }
 
+  /**
+   * Defers the deletion of {@code objects}, which a retained checkpoint has, until the next call.
+   */
+  void pinObjects(Set<ObjectName> objects) {
+    pinnedObjects = objects;
+    scheduleDeletes();
+  }
+
   /** Repeats the deletions that are running, since {@code onDeleted} must follow those too. */
   void deleteSupersededCheckpoints(Runnable onDeleted) {
     List<ObjectName> names =
@@ -126,12 +135,15 @@ final class GarbageCollector {
       return;
     }
     List<ObjectName> garbage = new ArrayList<>();
-    for (ObjectName name : unreferencedObjects) {
-      if (!fallbackObjects.contains(name) && doomedObjects.add(name)) {
-        garbage.add(name);
+    for (Iterator<ObjectName> names = unreferencedObjects.iterator(); names.hasNext(); ) {
+      ObjectName name = names.next();
+      if (!fallbackObjects.contains(name) && !pinnedObjects.contains(name)) {
+        names.remove();
+        if (doomedObjects.add(name)) {
+          garbage.add(name);
+        }
       }
     }
-    unreferencedObjects.retainAll(fallbackObjects);
     if (!garbage.isEmpty()) {
       context.scheduleAction(
           context.getNanos() + context.settings.deletionGraceNanos(),

@@ -5,7 +5,9 @@ import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.RestoredCheckpoint;
+import dev.braid.state.TaskBackup;
 import dev.braid.state.TaskStore;
+import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +19,7 @@ final class LogStructuredStore implements TaskStore {
   private @Nullable RestoredStore restored;
   private Optional<RestoredCheckpoint> restoredCheckpoint = Optional.empty();
   private Optional<ObjectName> newestListedCheckpoint = Optional.empty();
+  private Optional<String> damage = Optional.empty();
   private int lastStoredEpoch;
   private boolean isClosed;
   private boolean isWritingCheckpoint;
@@ -33,7 +36,9 @@ final class LogStructuredStore implements TaskStore {
     }
     context.runDueActions(nowNanos);
     if (restored == null) {
-      return context.getNextDeadline();
+      long downloadDeadline =
+          context.downloads.startDownloads(nowNanos, /* isReaderWaiting= */ false);
+      return Math.min(downloadDeadline, context.getNextDeadline());
     }
     long deadline = restored.step(nowNanos);
     context.restorePermit.releasePermit();
@@ -78,6 +83,16 @@ final class LogStructuredStore implements TaskStore {
   @Override
   public void deleteSupersededCheckpoints(Runnable onDeleted) {
     getRestored().deleteSupersededCheckpoints(onDeleted);
+  }
+
+  @Override
+  public Optional<String> describeDamage() {
+    return damage;
+  }
+
+  @Override
+  public TaskBackup getBackup() {
+    return getRestored().backup;
   }
 
   @Override
@@ -177,7 +192,14 @@ final class LogStructuredStore implements TaskStore {
 
   private void handleLoaded(CheckpointLoader.Result loaded) {
     newestListedCheckpoint = loaded.listing().findNewestCheckpoint();
-    lastStoredEpoch = loaded.listing().findLastEpoch();
+    int backupEpoch = loaded.backup().getManifest().writerEpoch();
+    Manifest backup = loaded.backup().getManifest().checkpoint();
+    if (backupEpoch == context.specification.epoch()) {
+      // An earlier load of this epoch may have fenced the manifest.
+      backupEpoch = backup == null ? 0 : backup.id().epoch();
+    }
+    lastStoredEpoch = Math.max(loaded.listing().findLastEpoch(), backupEpoch);
+    damage = Optional.ofNullable(loaded.damage());
     restoredCheckpoint =
         Optional.ofNullable(loaded.checkpoint())
             .map(

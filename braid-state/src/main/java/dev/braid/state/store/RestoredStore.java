@@ -30,6 +30,7 @@ final class RestoredStore {
 
   final LazyRows lazyRows;
   final ResidentRows resident;
+  final BackupWriter backup;
   private final StoreContext context;
   private final MemoryTable table;
   private final RunSet runSet;
@@ -87,6 +88,7 @@ final class RestoredStore {
     this.expirer = new RowExpirer(table);
     this.collector =
         new GarbageCollector(context, checkpoint == null ? null : checkpoint.manifest());
+    this.backup = new BackupWriter(context, loaded, runSet, compactor, collector);
     if (!runs.isEmpty()) {
       cache.probeSegments(runs.stream().flatMap(run -> run.segments.stream()).toList());
     }
@@ -101,7 +103,7 @@ final class RestoredStore {
       deadline =
           Math.min(
               isDeferred ? uploader.getProgressDeadlineNanos() : Clock.NEVER,
-              runningWrite.step(nowNanos, !isDeferred && isCheckpointNeeded()));
+              runningWrite.step(nowNanos, !isDeferred && isFlushNeeded()));
     }
     boolean hasMoreWork =
         uploader.advanceUploads(runningWrite != null && runningWrite.isStalled(nowNanos));
@@ -116,6 +118,7 @@ final class RestoredStore {
       deadline = Math.min(deadline, compactor.startCompactions(nowNanos));
       deadline = Math.min(deadline, scrubber.verifyNextSegment(nowNanos));
     }
+    deadline = Math.min(deadline, backup.step(nowNanos));
     cache.submitReads();
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
     deadline = Math.min(deadline, blocks.startFetches(nowNanos));
@@ -136,6 +139,7 @@ final class RestoredStore {
           "the previous checkpoint of " + context.specification.prefix() + " is not confirmed");
     }
     mayWrite = true;
+    backup.handleCapture();
     Consumer<Manifest> handleStored =
         manifest -> {
           runningWrite = null;
@@ -161,6 +165,7 @@ final class RestoredStore {
     }
     unconfirmedManifest = null;
     collector.handleConfirmation(manifest, compactor.collectLiveObjects(), downloader.isFinished());
+    backup.handleConfirmation(manifest);
     context.requestStep();
   }
 
@@ -184,6 +189,10 @@ final class RestoredStore {
   }
 
   boolean isCheckpointNeeded() {
+    return isFlushNeeded() || backup.isCheckpointNeeded();
+  }
+
+  private boolean isFlushNeeded() {
     reportMemory();
     return table.getDirtyBytes() > MAX_DIRTY_BYTES
         || runSet.hasCorruptCheckpoint()

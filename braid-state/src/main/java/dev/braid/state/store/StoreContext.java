@@ -67,6 +67,10 @@ final class StoreContext {
     return environment.clock().getNanos();
   }
 
+  long getWallMillis() {
+    return environment.clock().getWallMillis();
+  }
+
   String getFullName(ObjectName name) {
     return specification.prefix() + name;
   }
@@ -138,7 +142,10 @@ final class StoreContext {
   }
 
   void getObject(ObjectName name, Consumer<Optional<StoredObject>> onResult) {
-    String fullName = getFullName(name);
+    getObject(getFullName(name), onResult);
+  }
+
+  void getObject(String fullName, Consumer<Optional<StoredObject>> onResult) {
     sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
   }
 
@@ -177,8 +184,29 @@ final class StoreContext {
         0);
   }
 
+  /** The result is false if {@code source} does not exist. */
+  void copyObject(String source, String target, Consumer<Boolean> onResult) {
+    sendRequest("COPY " + source, reply -> getObjects().copy(source, target, reply), onResult, 0);
+  }
+
+  /** The result is also empty if an earlier attempt of this call has taken effect. */
+  void compareAndSwap(
+      String fullName,
+      @Nullable String expectedTag,
+      byte[] content,
+      Consumer<Optional<String>> onResult) {
+    sendRequest(
+        "conditional PUT " + fullName,
+        reply -> getObjects().compareAndSwap(fullName, expectedTag, content, reply),
+        onResult,
+        0);
+  }
+
   void deleteObject(ObjectName name, Runnable onDeleted) {
-    String fullName = getFullName(name);
+    deleteObject(getFullName(name), onDeleted);
+  }
+
+  void deleteObject(String fullName, Runnable onDeleted) {
     this.<String>sendRequest(
         "DELETE " + fullName,
         reply -> getObjects().delete(fullName, reply),
@@ -187,7 +215,11 @@ final class StoreContext {
   }
 
   void listObjects(Consumer<ObjectListing> onResult) {
-    sendListing(reply -> getObjects().list(specification.prefix(), reply), onResult);
+    listObjects(specification.prefix(), onResult);
+  }
+
+  void listObjects(String prefix, Consumer<ObjectListing> onResult) {
+    sendListing(prefix, reply -> getObjects().list(prefix, reply), onResult);
   }
 
   /** Lists the checkpoints from {@code first} on, and at least the objects of later sequences. */
@@ -195,7 +227,9 @@ final class StoreContext {
     String fullName = getFullName(first);
     String startAfter = fullName.substring(0, fullName.length() - 1);
     sendListing(
-        reply -> getObjects().listAfter(specification.prefix(), startAfter, reply), onResult);
+        specification.prefix(),
+        reply -> getObjects().listAfter(specification.prefix(), startAfter, reply),
+        onResult);
   }
 
   void close() {
@@ -209,8 +243,10 @@ final class StoreContext {
   }
 
   private void sendListing(
-      Consumer<Callback<List<ObjectSummary>>> request, Consumer<ObjectListing> onResult) {
-    String prefix = specification.prefix();
+      String prefix,
+      Consumer<Callback<List<ObjectSummary>>> request,
+      Consumer<ObjectListing> onResult) {
+
     sendRequest(
         "LIST " + prefix,
         request,

@@ -9,9 +9,14 @@ import java.util.concurrent.TimeUnit;
  * @param segmentBytes the size at which a run continues in another object
  * @param blockBytes the size of the unit that a lookup reads
  * @param deletionGraceNanos how long an object stays after it has become garbage
+ * @param backupIntervalNanos see {@link dev.braid.state.BackupSpecification#refreshCount}
  */
 public record StoreSettings(
-    long memoryBudgetBytes, int segmentBytes, int blockBytes, long deletionGraceNanos) {
+    long memoryBudgetBytes,
+    int segmentBytes,
+    int blockBytes,
+    long deletionGraceNanos,
+    long backupIntervalNanos) {
   private static final int MIN_SEGMENT_BYTES = 256 << 10;
   private static final int MAX_SEGMENT_BYTES = 8 << 20;
   private static final int SEGMENTS_PER_BUDGET = 256;
@@ -20,11 +25,25 @@ public record StoreSettings(
   private static final int BLOCK_BYTES = 4 << 10;
   private static final long DELETION_GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final long BACKUP_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   public StoreSettings {
     checkMinimum("memoryBudgetBytes", memoryBudgetBytes, 1);
     checkMinimum("segmentBytes", segmentBytes, 1);
     checkMinimum("blockBytes", blockBytes, 1);
     checkMinimum("deletionGraceNanos", deletionGraceNanos, 0);
+    checkMinimum("backupIntervalNanos", backupIntervalNanos, 1);
+  }
+
+  /** Creates settings with the production interval of backups. */
+  public StoreSettings(
+      long memoryBudgetBytes, int segmentBytes, int blockBytes, long deletionGraceNanos) {
+    this(memoryBudgetBytes, segmentBytes, blockBytes, deletionGraceNanos, BACKUP_INTERVAL_NANOS);
+  }
+
+  public StoreSettings withBackupInterval(long intervalNanos) {
+    return new StoreSettings(
+        memoryBudgetBytes, segmentBytes, blockBytes, deletionGraceNanos, intervalNanos);
   }
 
   /** Returns the production settings, whose segments shrink with a small budget. */

@@ -1,6 +1,5 @@
 package dev.braid.state.store;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,6 +169,7 @@ class CorruptionTest {
     TestTask task = worker.restoreTask();
     loop.runFor(TestLoop.SECOND);
     task.repeatCheckpoints(3, 0, 1);
+    task.store.getBackup().requestBackup();
     loop.runFor(TestLoop.SECOND);
     task.close();
     objects.listNames(".run").forEach(name -> objects.objects.put(name, new byte[10]));
@@ -177,10 +177,9 @@ class CorruptionTest {
 
     TestTask successor = openFailingTask();
 
-    expectFailure(
-        "A run that is corrupted shortly before its task loses its disk cache stops that task",
-        "no checkpoint under task/ is readable",
-        () -> assertThat(successor.failure).isNull());
+    assertThat(successor.failure).isNull();
+    assertThat(successor.restoredIndex).isEqualTo(worker.checkpoints.size() - 1);
+    successor.verifyAllRows();
   }
 
   @Test

@@ -216,7 +216,8 @@ class LazyRestoreTest {
     assertThat(objects.sumRequestBytes("GET"))
         .isEqualTo(task.store.getRestoredBytes())
         .isBetween(stateBytes, stateBytes * 11 / 10);
-    assertThat(objects.requests).allMatch(request -> request.name().startsWith(TestWorker.PREFIX));
+    assertThat(objects.requests)
+        .allMatch(request -> request.name().matches("(backups/)?" + TestWorker.PREFIX + ".*"));
   }
 
   @Test
@@ -272,6 +273,8 @@ class LazyRestoreTest {
 
     worker.restoreTask().verifyAllRows();
 
-    assertThat(objects.listRequests("GET")).hasSize(1);
+    assertThat(objects.listRequests("GET"))
+        .extracting(TestObjectStore.Request::name)
+        .containsExactly("backups/task/manifest", objects.findNewestCheckpoint());
   }
 }

@@ -96,7 +96,9 @@ class MemoryBudgetTest {
     task.verifyAllRows();
 
     assertThat(worker.disk.readCount).isPositive();
-    assertThat(worker.objects.listRequests("GET")).isEmpty();
+    assertThat(worker.objects.listRequests("GET"))
+        .extracting(TestObjectStore.Request::name)
+        .containsExactly("backups/task/manifest");
   }
 
   @Test

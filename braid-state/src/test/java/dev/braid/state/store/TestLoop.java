@@ -39,7 +39,7 @@ final class TestLoop implements Clock, BackgroundExecutor {
 
   @Override
   public long getWallMillis() {
-    throw new AssertionError("a store must not read the wall clock");
+    return getNanos() / MILLISECOND;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -55,7 +56,9 @@ final class TestObjectStore implements ObjectStore {
         "GET",
         name,
         objects.getOrDefault(name, new byte[0]).length,
-        () -> readObject(name, 0, Integer.MAX_VALUE).map(bytes -> new StoredObject(bytes, "")),
+        () ->
+            readObject(name, 0, Integer.MAX_VALUE)
+                .map(bytes -> new StoredObject(bytes, findTag(name))),
         callback);
   }
 
@@ -84,7 +87,33 @@ final class TestObjectStore implements ObjectStore {
   @Override
   public void compareAndSwap(
       String name, String expectedTag, byte[] content, Callback<Optional<String>> callback) {
-    throw new AssertionError("a store needs no conditional write");
+    sendRequest(
+        "PUT",
+        name,
+        content.length,
+        () -> {
+          if (!Objects.equals(findTag(name), expectedTag)) {
+            return Optional.empty();
+          }
+          objects.put(name, content);
+          return Optional.of(findTag(name));
+        },
+        callback);
+  }
+
+  @Override
+  public void copy(String source, String target, Callback<Boolean> callback) {
+    sendRequest(
+        "PUT",
+        target,
+        0,
+        () -> {
+          if (objects.containsKey(source)) {
+            objects.put(target, objects.get(source));
+          }
+          return objects.containsKey(source);
+        },
+        callback);
   }
 
   @Override
@@ -124,8 +153,11 @@ final class TestObjectStore implements ObjectStore {
     heldRequests.clear();
   }
 
+  /** Omits the objects of backups. */
   List<String> listNames(String suffix) {
-    return objects.keySet().stream().filter(name -> name.endsWith(suffix)).toList();
+    return objects.keySet().stream()
+        .filter(name -> name.endsWith(suffix) && !name.startsWith("backups/"))
+        .toList();
   }
 
   String findNewestCheckpoint() {
@@ -145,6 +177,10 @@ final class TestObjectStore implements ObjectStore {
     byte[] content = objects.get(name).clone();
     content[offset] ^= 0x10;
     objects.put(name, content);
+  }
+
+  private String findTag(String name) {
+    return objects.containsKey(name) ? Integer.toString(Arrays.hashCode(objects.get(name))) : null;
   }
 
   private Optional<byte[]> readObject(String name, int offset, int length) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.BackupSpecification;
 import dev.braid.state.ResidentTable;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StoreSpecification;
@@ -96,7 +97,16 @@ final class TestTask {
     this.store =
         new LogStructuredStores(worker.objects, loop, loop.random, loop, worker.resources)
             .openStore(
-                new StoreSpecification(prefix, epoch, worker.merger, RESIDENT_WIDTH),
+                new StoreSpecification(
+                    prefix,
+                    prefix,
+                    epoch,
+                    worker.merger,
+                    RESIDENT_WIDTH,
+                    0,
+                    0,
+                    new BackupSpecification(
+                        "backups/" + prefix, worker.backupRefreshCount, worker.fallback)),
                 () -> scheduleStep(loop.getNanos()));
   }
 

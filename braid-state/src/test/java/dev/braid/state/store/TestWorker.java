@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import dev.braid.state.BackupSpecification;
 import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,11 @@ final class TestWorker {
 
   /** The layout of the rows of tasks that are opened later. */
   RowMerger merger = TestTask.ADDITION;
+
+  /** The number of periodic backups in each interval, for tasks that are opened later. */
+  int backupRefreshCount;
+
+  BackupSpecification.Fallback fallback = BackupSpecification.Fallback.BACKUP;
 
   final TestLoop loop;
   final TestObjectStore objects;

@@ -60,6 +60,19 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void copyIsIndependentOfItsSource() throws IOException {
+    store.put("a/b", encodeText("first"));
+    store.put("c/d", encodeText("replaced"));
+
+    assertThat(store.copy("a/b", "c/d")).isTrue();
+    store.put("a/b", encodeText("second"));
+    store.delete("a/b");
+
+    assertThat(store.copy("a/b", "c/d")).isFalse();
+    assertThat(store.get("c/d").orElseThrow().content()).isEqualTo(encodeText("first"));
+  }
+
+  @Test
   void rangeIsClampedToTheObject() throws IOException {
     store.put("a", encodeText("0123456789"));
     assertThat(store.getRange("a", 2, 3)).contains(encodeText("234"));

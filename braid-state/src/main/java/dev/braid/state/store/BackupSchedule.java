@@ -1,0 +1,56 @@
+package dev.braid.state.store;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.state.format.BackupManifest;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.TimeUnit;
+
+/** The times of a task's periodic backups. A hash spreads the tasks over the interval. */
+final class BackupSchedule {
+  private final StoreContext context;
+  private final long intervalNanos;
+  private long refreshedNanos;
+  private long dueNanos = Clock.NEVER;
+
+  BackupSchedule(StoreContext context, BackupManifest manifest) {
+    int refreshCount = context.specification.backup().refreshCount();
+    long nowMillis = context.getWallMillis();
+    long ageMillis =
+        manifest.checkpoint() == null ? 0 : Math.max(0, nowMillis - manifest.refreshedMillis());
+    this.context = context;
+    this.intervalNanos =
+        Math.max(1, context.settings.backupIntervalNanos() / Math.max(1, refreshCount));
+    this.refreshedNanos = context.getNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    if (refreshCount > 0) {
+      // The phase is fixed in wall time, so that restarts do not postpone a backup.
+      long phaseNanos =
+          Math.floorMod(
+              HashCommon.murmurHash3((long) context.specification.prefix().hashCode()),
+              intervalNanos);
+      dueNanos =
+          context.getNanos()
+              + Math.floorMod(phaseNanos - TimeUnit.MILLISECONDS.toNanos(nowMillis), intervalNanos);
+    }
+  }
+
+  long getDueNanos() {
+    return dueNanos;
+  }
+
+  /** Returns when a task that writes no checkpoints of its own has to write two for its backup. */
+  long getOverdueNanos() {
+    return dueNanos == Clock.NEVER ? Clock.NEVER : dueNanos + intervalNanos / 2;
+  }
+
+  long getAgeNanos() {
+    return context.getNanos() - refreshedNanos;
+  }
+
+  /** Records the completion of a refresh that began at {@code startNanos}. */
+  void recordRefresh(long startNanos, boolean isPeriodic) {
+    refreshedNanos = startNanos;
+    if (isPeriodic) {
+      dueNanos += ((context.getNanos() - dueNanos) / intervalNanos + 1) * intervalNanos;
+    }
+  }
+}
