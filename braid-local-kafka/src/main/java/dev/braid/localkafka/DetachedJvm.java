@@ -13,15 +13,20 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * A JVM with this JVM's class path that outlives this JVM and its terminal. A later command finds
- * it by its pid file. That file's path is also an argument of the process, which tells it from a
- * process that has reused the pid.
+ * A JVM that outlives this JVM and its terminal. A later command finds it by its pid file. That
+ * file's path is also an argument of the process, which tells it from a process that has reused the
+ * pid.
  */
 public record DetachedJvm(Path pidFile, Path logFile) {
   private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Starts {@code java} with {@code arguments}, and appends its output to the log file. */
+  /** Like {@link #startProcess(List, List)}, with this JVM's class path. */
   public Process startProcess(List<String> arguments) throws IOException {
+    return startProcess(listOwnClassPath(), arguments);
+  }
+
+  /** Starts {@code java} with {@code arguments}, and appends its output to the log file. */
+  Process startProcess(List<Path> classPath, List<String> arguments) throws IOException {
     Files.createDirectories(pidFile.getParent());
     Path logDirectory = Files.createDirectories(logFile.getParent());
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -33,7 +38,11 @@ public record DetachedJvm(Path pidFile, Path logFile) {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     // As an argument, the class path would fill the output of ps.
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            classPath.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator)));
     Process process = builder.start();
     try {
       process.getOutputStream().close();
@@ -73,9 +82,9 @@ public record DetachedJvm(Path pidFile, Path logFile) {
     return hasSetsid ? "setsid" : "nohup";
   }
 
-  private static String getAbsoluteClassPath() {
+  static List<Path> listOwnClassPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> new File(entry).getAbsolutePath())
-        .collect(Collectors.joining(File.pathSeparator));
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .toList();
   }
 }

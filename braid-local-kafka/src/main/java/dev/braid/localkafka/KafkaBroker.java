@@ -24,6 +24,10 @@ public final class KafkaBroker {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  /** This file marks a data directory that {@link BrokerRelease#BUNDLED} has formatted. */
+  private static final String BUNDLED_RELEASE_FILE = "braid-bundled-release";
+
   private static final List<String> LOG_ARGUMENTS =
       List.of(
           "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
@@ -33,6 +37,7 @@ public final class KafkaBroker {
   private final Path directory;
   private final List<BrokerAddress> cluster;
   private final int nodeId;
+  private final BrokerRelease initialRelease;
   private final DetachedJvm jvm;
 
   /**
@@ -40,13 +45,20 @@ public final class KafkaBroker {
    *
    * @param cluster the addresses of all brokers, equal on each of them
    * @param nodeId this broker's index in {@code cluster}
+   * @param initialRelease formats a new data directory. An existing one keeps its release.
    */
-  public KafkaBroker(Path directory, List<BrokerAddress> cluster, int nodeId) {
+  public KafkaBroker(
+      Path directory, List<BrokerAddress> cluster, int nodeId, BrokerRelease initialRelease) {
+    this.initialRelease = initialRelease;
     this.directory = directory.toAbsolutePath().normalize();
     this.cluster = List.copyOf(cluster);
     this.nodeId = nodeId;
     this.jvm =
         new DetachedJvm(this.directory.resolve("broker.pid"), this.directory.resolve("broker.log"));
+  }
+
+  public KafkaBroker(Path directory, List<BrokerAddress> cluster, int nodeId) {
+    this(directory, cluster, nodeId, BrokerRelease.CLASS_PATH);
   }
 
   public Path getDirectory() {
@@ -87,14 +99,23 @@ public final class KafkaBroker {
       settings.putAll(overrides);
       settings.store(output, null);
     }
-    if (!Files.exists(dataDirectory.resolve("meta.properties"))) {
-      formatStorage(settingsFile);
+    boolean isFormatted = Files.exists(dataDirectory.resolve("meta.properties"));
+    Path releaseFile = dataDirectory.resolve(BUNDLED_RELEASE_FILE);
+    if (!isFormatted && initialRelease == BrokerRelease.BUNDLED) {
+      Files.writeString(releaseFile, "");
+    }
+    BrokerRelease release =
+        Files.exists(releaseFile) ? BrokerRelease.BUNDLED : BrokerRelease.CLASS_PATH;
+    List<Path> classPath = release.prepareClassPath(directory.resolve("lib"));
+    if (!isFormatted) {
+      formatStorage(classPath, settingsFile);
     }
     String options =
         "-Xmx2g -XX:MaxGCPauseMillis=20 "
             + System.getenv().getOrDefault("LOCAL_KAFKA_JAVA_OPTIONS", "");
     startJava(
         jvm,
+        classPath,
         Stream.concat(
                 Stream.of(options.strip().split(" +", -1)),
                 Stream.of("kafka.Kafka", settingsFile.toString()))
@@ -134,10 +155,11 @@ public final class KafkaBroker {
         () -> jvm.findProcess().isEmpty() && !isAcceptingConnections(), STOP_TIMEOUT);
   }
 
-  private void formatStorage(Path settingsFile) throws IOException {
+  private void formatStorage(List<Path> classPath, Path settingsFile) throws IOException {
     Process process =
         startJava(
             new DetachedJvm(directory.resolve("format.pid"), getLogFile()),
+            classPath,
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
             "kafka.tools.StorageTool",
@@ -151,10 +173,11 @@ public final class KafkaBroker {
     }
   }
 
-  private static Process startJava(DetachedJvm jvm, String... arguments) throws IOException {
+  private static Process startJava(DetachedJvm jvm, List<Path> classPath, String... arguments)
+      throws IOException {
     List<String> allArguments = new ArrayList<>(LOG_ARGUMENTS);
     allArguments.addAll(List.of(arguments));
-    return jvm.startProcess(allArguments);
+    return jvm.startProcess(classPath, allArguments);
   }
 
   /** Kafka opens its client port only after it has registered and loaded the cluster's metadata. */

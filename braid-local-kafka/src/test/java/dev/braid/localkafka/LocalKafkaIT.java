@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.admin.Admin;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalKafkaIT {
+  private static final short KAFKA_4_2_METADATA_VERSION = 29;
+
   @TempDir Path directory;
 
   @Test
@@ -33,6 +36,23 @@ class LocalKafkaIT {
         assertThat(admin.listTopics().names().get()).containsExactly("events");
       }
       first.createTopic("events", 3);
+    }
+  }
+
+  @Test
+  void dataDirectoryKeepsTheReleaseThatHasFormattedIt() throws Exception {
+    List<BrokerAddress> addresses = BrokerAddress.allocateLoopback(1);
+    for (BrokerRelease initialRelease : List.of(BrokerRelease.BUNDLED, BrokerRelease.CLASS_PATH)) {
+      KafkaBroker broker = new KafkaBroker(directory, addresses, 0, initialRelease);
+      try (LocalKafka kafka = new LocalKafka(List.of(broker))) {
+        broker.start();
+        broker.waitUntilReady();
+        try (Admin admin = Admin.create(Map.of("bootstrap.servers", kafka.getBootstrapServers()))) {
+          var features = admin.describeFeatures().featureMetadata().get().supportedFeatures();
+          assertThat(features.get("metadata.version").maxVersion())
+              .isEqualTo(KAFKA_4_2_METADATA_VERSION);
+        }
+      }
     }
   }
 

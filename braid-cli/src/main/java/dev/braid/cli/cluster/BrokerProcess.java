@@ -1,6 +1,7 @@
 package dev.braid.cli.cluster;
 
 import dev.braid.localkafka.BrokerAddress;
+import dev.braid.localkafka.BrokerRelease;
 import dev.braid.localkafka.KafkaBroker;
 import dev.braid.localkafka.LocalKafka;
 import java.io.IOException;
@@ -21,7 +22,12 @@ final class BrokerProcess implements NodeProcess {
     this.partitionCount = partitionCount;
     BrokerAddress address =
         new BrokerAddress(LoopbackPorts.HOST, layout.clientPort(), layout.peerPort());
-    broker = new KafkaBroker(directory.getDataDirectory(layout.formatId()), List.of(address), 0);
+    broker =
+        new KafkaBroker(
+            directory.getDataDirectory(layout.formatId()),
+            List.of(address),
+            0,
+            BrokerRelease.BUNDLED);
   }
 
   @Override
