@@ -25,7 +25,9 @@ These come from reading Kafka 4.4's `Partition`, `KafkaApis`, `BrokerMetadataPub
 | Write a record with `acks=all` | Sound, but Braid must not write to its input. |
 | Ask the replicas | Chosen. |
 
-## The check
+## The first check
+
+The [controller's confirmation](#the-controllers-confirmation) has since replaced both conditions.
 
 The client reads the offsets from leader `L` with its epoch `e`. Then it sends `DescribeTopicPartitions` to every replica, `L`
 included. A broker publishes new metadata to its cache before it changes a partition's role, so a replica that reports
@@ -52,7 +54,7 @@ recreated topic, since `ListOffsets` names the topic.
   added. Now the other replicas get 200 ms to object, or until they have all answered or failed.
 - One replica's "unknown topic" could first fail the request permanently. It now only withholds that confirmation.
 
-## Assumptions
+## Assumptions of the first check
 
 - No unclean election, which loses acknowledged records anyway.
 - An advertised address reaches the broker that advertises it.
@@ -77,3 +79,38 @@ replica list or in-sync set. And `ReplicaManager` answers `NOT_LEADER_OR_FOLLOWE
 and for a broker that no longer hosts the partition.
 
 In the test above, `requestOffsets` fails while the deposed leader is alone, and returns 20 once the others resume.
+
+## The controller's confirmation
+
+Both conditions used an in-sync set and a `min.insync.replicas` that an isolated broker may have outdated. Three patches
+[narrowed that](bugs/deposed-leader-end-offset.md), with a cached `DescribeQuorum` and a majority of brokers as its substitute. The rule is now:
+
+1. **Every replica that the leader lists reports no later epoch.** A cleanly elected successor is one of them, because only the leader
+   adds a replica to the in-sync set.
+2. **Otherwise the leader reports its own epoch from metadata that is at least as new as the call.** `DescribeQuorum` gives the metadata log's
+   high watermark. The client repeats `ApiVersions` until the leader has applied that offset, and then asks for the partition again.
+
+`complete_through` always takes the second path, for the partition count of partition 0's leader.
+
+| Option | Verdict |
+| --- | --- |
+| A majority of the brokers | Deleted. Most brokers can lose the controller together. |
+| A confirmation of the last 2 to 4 s, by `lastCaughtUpTimestamp` | Deleted. It was wrong for that long, and a broker can have fetched a record that it has not applied. |
+| Wait for a `lastCaughtUpTimestamp` after the call | Not built. It adds a fetch interval of up to 500 ms to `complete_through`, and has the second fault too. |
+| Store the leader epoch before sending | Not built. It puts the object store on the data path. |
+| **Compare offsets of the metadata log** | Chosen. It needs no cache and no clock of Braid's. |
+
+The first table says that no request shows what a broker has applied. That was a wrong guess. In KRaft mode, `KRaftMetadataCache.features` returns
+the offset of its metadata image as the epoch of the finalized features, and `ApiVersions` carries that epoch. The bytecode of 4.2.2 and 4.4.0 shows it.
+
+A deposed controller answers `DescribeQuorum` until its own timeout ends. So an answer counts only if most voters have fetched within 1.5 s.
+That assumes Kafka's default `controller.quorum.fetch.timeout.ms` of 2 s or a higher one, before which no voter starts an election.
+
+**A stored job without `Describe` on the cluster** has only the first path, and asks every known broker for added partitions. It can still miss a
+partition on a *new* broker while *all* known brokers have lost the controller. No fix exists without the permission: with or without that new broker,
+each known broker has the same metadata, and no address leads to the new one. The only safe answer would be never to advance `complete_through`.
+New jobs are refused without the permission for that reason.
+
+**Cost.** Each view group sends three small requests twice a second, in parallel with those for the offsets, in place of one to every broker. While a replica is silent, so does each
+round of offsets. The loss of the active controller now stops `complete_through` even if all brokers answer. In return, a recovery no longer waits for
+`min.insync.replicas` replicas.

@@ -30,8 +30,15 @@ The cost is that `complete_through` and expiry stop while those brokers and the 
 A majority now [replaces the controller only if a silent broker may be one](deposed-leader-end-offset.md#second-fix), where the cost is recorded too. With `--stale-majority`, the script's
 `complete_through` was 19.8 s after the missing events, and now stops before them. `MisleadingBrokerTest.majorityOfBrokersNeedsTheConfirmationOfADedicatedController` tests it.
 
-**What remains.** The partition is still missed if the job lacks `Describe` on the cluster, if the stale brokers are a majority and a silent broker may be a controller, or if its leader is a broker that the stale ones have never
+**What that left.** The partition is still missed if the job lacks `Describe` on the cluster, if the stale brokers are a majority and a silent broker may be a controller, or if its leader is a broker that the stale ones have never
 listed. `complete_through` can also advance for up to 4 s after the brokers have lost the controller.
-`MisleadingBrokerTest.partitionThatOnlyAnUnreachableBrokerKnowsIsCounted` is the expected failure.
 The [argument for the deposed leader](deposed-leader-end-offset.md#what-remains) applies to the first two cases. The third would need a confirmation although all known brokers answer, so
 every loss of the active controller would cause the same stall. Removing the 4 s would need a request to the controller in every round, and was not tried.
+
+## A confirmation in every round
+
+Every advance now needs [the controller's confirmation](../kafka-end-offsets.md#the-controllers-confirmation), which closes all four cases for a job with the permission.
+That entry has the cost, and the proof for what a stored job without the permission can still miss.
+
+**Test.** `MisleadingBrokerTest.partitionCountIsNotCurrentOnceTheLeaderLacksOneMetadataRecord` and
+`partitionCountIsNotCurrentWhileABrokerIsSilentAndTheClusterPermissionIsMissing`.

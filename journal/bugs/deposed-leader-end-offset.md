@@ -1,7 +1,5 @@
 # A deposed Kafka leader's end offset can be accepted
 
-**This bug is partly fixed.**
-
 **Found by.** The developers (models), by reading Kafka's source. It has not been seen on real processes.
 
 **How it shows.** A recovering task reaches an isolated former leader, but not its successor. The partition was meanwhile reassigned, its
@@ -39,12 +37,18 @@ With three brokers and a dedicated controller, `complete_through` was at most 1.
 A build that asked the controller whenever a broker was silent failed `reproductions/kafka/silent-controller-stops-complete-through`: the loss of one of three combined
 nodes stalled it for 22.2 s after Kafka's failover, instead of 1.0 s.
 
-## What remains
+## What the second fix left
 
 - The request needs `Describe` on the cluster. A job without that permission confirms leaders as before.
 - A leader that is isolated together with most brokers is still confirmed if a silent broker is a controller, or if the worker opened the topic during the isolation.
-  `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` is the expected failure.
+  `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` showed it.
 
 In both cases, the brokers answer these requests exactly as after the ordinary loss of one node: in the first case indefinitely, and in the second for 30 s.
 A rule that rejects the isolated leader therefore also stalls recoveries for that long after an ordinary loss. A write with `acks=all` to a result topic or to the transaction log
 is no evidence either, because isolated brokers that hold a whole in-sync set still commit it. A direct connection to the controllers would need a new setting, and was not built.
+
+## Third fix
+
+While a replica is silent, only [the controller's confirmation](../kafka-end-offsets.md#the-controllers-confirmation) counts, and that stall is accepted. The test above
+passes. A job without the permission waits and names it (`silentReplicaWithoutTheClusterPermissionFailsTheOffsetsAndNamesThePermission`).
+`LeaderConfirmationTest.everyReplicaMustReportWithoutTheController` replaces the tests of in-sync sets.

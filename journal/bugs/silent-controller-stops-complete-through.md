@@ -23,3 +23,6 @@ probably because the broker keeps the lost controller's address until a request 
 
 **Test of what remains.** The script with `--two-brokers` is expected to fail. `complete_through` was stale for 36.3 s after Kafka's failover, and for 1.0 s with `--control`.
 No further fix was attempted. Believing one of two brokers without the controller would accept a deposed leader's end offset again.
+
+**The fix was removed.** A majority of brokers [allowed wrong answers](../kafka-end-offsets.md#the-controllers-confirmation), so the delay is back with any number of brokers.
+The test is now `majorityOfBrokersConfirmsNoOffsetsWithoutTheController`.

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
@@ -39,6 +41,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
@@ -141,6 +144,18 @@ final class AdminSession implements TransactionalIds {
             .finalizedFeatures()
             .get("transaction.version");
     return range == null ? 0 : range.maxVersionLevel();
+  }
+
+  /** Refuses a cluster whose controller Braid may not ask to confirm a partition's leader. */
+  void checkClusterPermission() throws TopicException {
+    DescribeClusterOptions options = new DescribeClusterOptions().includeAuthorizedOperations(true);
+    Set<AclOperation> operations =
+        waitForResult(admin.describeCluster(options).authorizedOperations());
+    if (operations != null && !operations.contains(AclOperation.DESCRIBE)) {
+      throw TopicException.ofRefusal(
+          "Cannot use topic '%s' at bootstrap_servers '%s': Braid needs the permission Describe on the Kafka cluster, to tell a partition's leader from a deposed one"
+              .formatted(topicName, bootstrapServers));
+    }
   }
 
   Optional<TopicDescription> findTopic() throws TopicException {

@@ -141,6 +141,7 @@ public final class TopicAdministrator {
     try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
       TopicDescription topic = findInputTopic(session, source);
       checkBrokerSupport(source.bootstrapServers(), topic);
+      session.checkClusterPermission();
       return new InputTopic(
           topic.topicId().toString(),
           StartOffsets.resolveOffsets(session, topic, source.startMillis()),
@@ -207,6 +208,7 @@ public final class TopicAdministrator {
                     sink.name(),
                     REQUIRED_TRANSACTION_VERSION));
       }
+      session.checkClusterPermission();
       TopicDescription topic = session.findTopic().orElse(null);
       if (topic == null) {
         topic =

@@ -47,6 +47,9 @@ public final class FakeBroker implements AutoCloseable {
   public static final Uuid TOPIC_ID = new Uuid(1, 1);
   public static final String CLUSTER_ID = "own-cluster";
 
+  /** The end of the metadata log that every broker has applied. */
+  public static final long METADATA_END_OFFSET = 100;
+
   public final Node node;
   public final List<Node> liveBrokers = new CopyOnWriteArrayList<>();
   public volatile String clusterId = CLUSTER_ID;
@@ -121,7 +124,8 @@ public final class FakeBroker implements AutoCloseable {
   }
 
   private static ApiVersionsResponseData describeVersions() {
-    ApiVersionsResponseData response = new ApiVersionsResponseData();
+    ApiVersionsResponseData response =
+        new ApiVersionsResponseData().setFinalizedFeaturesEpoch(METADATA_END_OFFSET - 1);
     for (ApiKeys api : ApiKeys.brokerApis()) {
       response
           .apiKeys()

@@ -7,6 +7,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.base.memory.MemoryPool;
@@ -16,9 +17,11 @@ import dev.braid.connectors.kafka.fetch.FetchBudget;
 import dev.braid.connectors.kafka.fetch.FetchScheduler;
 import dev.braid.connectors.kafka.fetch.KafkaInputPartition;
 import dev.braid.connectors.kafka.topic.BrokerSupport;
+import dev.braid.connectors.kafka.topic.PartitionCountCheck;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.InputStall;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +138,9 @@ class MisleadingBrokerTest {
   void partitionThatOnlyAnotherBrokerKnowsIsCounted() throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
+      denyClusterPermission(stale);
       InputPartition input = openPartitionOfTwoBrokers(stale, current);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
 
       current.partitionCount = 2;
 
@@ -144,26 +149,66 @@ class MisleadingBrokerTest {
   }
 
   @Test
-  void partitionThatOnlyAnUnreachableBrokerKnowsIsCounted() throws Exception {
+  void partitionCountIsNotCurrentWhileABrokerIsSilentAndTheClusterPermissionIsMissing()
+      throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
       makeUnreachable(current);
-      stale.setResponse(
-          ApiKeys.DESCRIBE_QUORUM,
-          () ->
-              new DescribeQuorumResponseData()
-                  .setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
+      denyClusterPermission(stale);
       InputPartition input = openPartitionOfTwoBrokers(stale, current);
 
       current.partitionCount = 2;
 
-      // A job without the permission to ask the controller must still get a complete_through.
+      for (int attempt = 0; attempt < 5; attempt++) {
+        assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isFalse();
+      }
+    }
+  }
+
+  /** The unapplied metadata record may add a partition on a broker that no other broker lists. */
+  @Test
+  void partitionCountIsNotCurrentOnceTheLeaderLacksOneMetadataRecord() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker other = new FakeBroker(1)) {
+      setMetadataLag(leader, 0);
+      InputPartition input = openPartitionOfTwoBrokers(leader, other);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
-      int partitionCount = retryUntilResult(input::requestOffsets).partitionCount();
-      expectFailure(
-          "An added partition is missed while only brokers with stale metadata answer",
-          "partition count",
-          () -> assertThat(partitionCount).as("partition count").isEqualTo(2));
+
+      setMetadataLag(leader, 1);
+
+      assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isFalse();
+    }
+  }
+
+  @Test
+  void controllerWithoutRecentFetchesOfAMajorityConfirmsNothing() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker other = new FakeBroker(1)) {
+      setQuorum(leader, 0, 500);
+      InputPartition input = openPartitionOfTwoBrokers(leader, other);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+
+      setQuorum(leader, 0, 2000);
+
+      assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isFalse();
+    }
+  }
+
+  @Test
+  void silentReplicaWithoutTheClusterPermissionFailsTheOffsetsAndNamesThePermission()
+      throws Exception {
+    try (FakeBroker leader = new FakeBroker(0)) {
+      leader.followerIds = List.of(1);
+      setEndOffset(leader, 7);
+      denyClusterPermission(leader);
+      InputPartition input = openFirstPartition(leader.createClient(thread));
+
+      Exception failure = catchException(() -> waitForResult(input::requestOffsets));
+
+      assertThat(failure).hasMessageContaining("Describe on the cluster");
+      assertThat(input.classifyFailure(failure)).isEqualTo(InputStall.Cause.REFUSED);
+      setMetadataLag(leader, 0);
+      assertThat(retryUntilResult(input::requestOffsets).endOffset()).isEqualTo(7);
     }
   }
 
@@ -172,7 +217,7 @@ class MisleadingBrokerTest {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker silent = new FakeBroker(1)) {
       makeUnreachable(silent);
-      AtomicInteger answerCount = setMetadataLag(stale, 10_000);
+      AtomicInteger answerCount = setMetadataLag(stale, 1);
       InputPartition input = openPartitionOfTwoBrokers(stale, silent);
 
       waitUntil(
@@ -181,7 +226,7 @@ class MisleadingBrokerTest {
             return answerCount.get() > 1;
           });
 
-      setMetadataLag(stale, 400);
+      setMetadataLag(stale, 0);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
     }
   }
@@ -196,14 +241,14 @@ class MisleadingBrokerTest {
       assertThatThrownBy(() -> KafkaFixture.waitForResult(input::requestOffsets))
           .hasMessageContaining("confirmed by too few replicas");
 
-      setMetadataLag(leader, 400);
+      setMetadataLag(leader, 0);
       assertThat(retryUntilResult(input::requestOffsets).endOffset()).isEqualTo(7);
     }
   }
 
   /** The leader forwards no request, as during the 30 s after the active controller's loss. */
   @Test
-  void majorityOfBrokersConfirmsOffsetsAndPartitionCountWithoutTheController() throws Exception {
+  void majorityOfBrokersConfirmsNoOffsetsWithoutTheController() throws Exception {
     try (FakeBroker leader = new FakeBroker(0);
         FakeBroker silent = new FakeBroker(1);
         FakeBroker nonReplica = new FakeBroker(2)) {
@@ -215,7 +260,11 @@ class MisleadingBrokerTest {
       setEndOffset(leader, 7);
       InputPartition input = openFirstPartition(leader.createClient(thread));
 
-      assertThat(waitForResult(input::requestOffsets).endOffset()).isEqualTo(7);
+      assertThatThrownBy(() -> waitForResult(input::requestOffsets))
+          .hasMessageContaining("confirmed by too few replicas");
+
+      setMetadataLag(leader, 0);
+      assertThat(retryUntilResult(input::requestOffsets).endOffset()).isEqualTo(7);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
     }
   }
@@ -229,11 +278,12 @@ class MisleadingBrokerTest {
       silent.liveBrokers.addAll(List.of(leader.node, other.node));
       other.liveBrokers.addAll(List.of(leader.node, silent.node));
       setEndOffset(leader, 7);
-      AtomicInteger answerCount = setMetadataLag(leader, 10_000);
+      setMetadataLag(leader, 0);
       InputPartition input = openFirstPartition(leader.createClient(thread));
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
 
       makeUnreachable(silent);
+      AtomicInteger answerCount = setMetadataLag(leader, 1);
       waitUntil(() -> !retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
       assertThat(answerCount).hasPositiveValue();
 
@@ -242,7 +292,7 @@ class MisleadingBrokerTest {
       assertThatThrownBy(() -> waitForResult(input::requestOffsets))
           .hasMessageContaining("confirmed by too few replicas");
 
-      setMetadataLag(leader, 400);
+      setMetadataLag(leader, 0);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
     }
   }
@@ -261,10 +311,7 @@ class MisleadingBrokerTest {
 
       Throwable failure = catchThrowable(() -> waitForResult(input::requestOffsets));
 
-      expectFailure(
-          "A deposed Kafka leader's end offset can be accepted",
-          "rejection of the offset",
-          () -> assertThat(failure).as("rejection of the offset").isNotNull());
+      assertThat(failure).hasMessageContaining("confirmed by too few replicas");
     }
   }
 
@@ -274,11 +321,11 @@ class MisleadingBrokerTest {
     try (FakeBroker leader = new FakeBroker(0);
         FakeBroker other = new FakeBroker(1)) {
       InputPartition input = openPartitionOfTwoBrokers(leader, other);
-      setMetadataLag(leader, 400);
+      setMetadataLag(leader, 0);
       if (isOtherBrokerSilent) {
         makeUnreachable(other);
-        waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
       }
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
 
       leader.responseDelayMillis = 550;
       other.responseDelayMillis = 550;
@@ -300,15 +347,17 @@ class MisleadingBrokerTest {
             throw new IOException("closed");
           });
       leader.liveBrokers.add(slow.node);
+      slow.liveBrokers.add(leader.node);
+      denyClusterPermission(leader);
       TopicClient client = leader.createClient(thread);
+      PartitionCountCheck check = new PartitionCountCheck(thread, client.metadata());
       thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);
 
       thread
           .submitOperation(
               () ->
                   Futures.collectResults(
-                      Stream.generate(
-                              () -> client.metadata().requestPartitionCount(0, System.nanoTime()))
+                      Stream.generate(() -> check.waitForCheck(check.startCheck(0)))
                           .limit(20)
                           .toList()))
           .get(60, SECONDS);
@@ -381,23 +430,33 @@ class MisleadingBrokerTest {
     }
   }
 
+  private static void denyClusterPermission(FakeBroker broker) {
+    broker.setResponse(
+        ApiKeys.DESCRIBE_QUORUM,
+        () ->
+            new DescribeQuorumResponseData()
+                .setErrorCode(Errors.CLUSTER_AUTHORIZATION_FAILED.code()));
+  }
+
+  private static AtomicInteger setMetadataLag(FakeBroker broker, long lagOffsets) {
+    return setQuorum(broker, lagOffsets, 0);
+  }
+
   /** Returns the number of the controller's answers, which counts up. */
-  private static AtomicInteger setMetadataLag(FakeBroker broker, long lagMillis) {
+  private static AtomicInteger setQuorum(
+      FakeBroker broker, long lagOffsets, long voterFetchAgeMillis) {
     int controllerId = 9;
     long nowMillis = 1_000_000;
     var quorum =
         new DescribeQuorumResponseData.PartitionData()
             .setLeaderId(controllerId)
+            .setHighWatermark(FakeBroker.METADATA_END_OFFSET + lagOffsets)
             .setCurrentVoters(
                 List.of(
+                    new ReplicaState().setReplicaId(controllerId).setLastFetchTimestamp(nowMillis),
                     new ReplicaState()
-                        .setReplicaId(controllerId)
-                        .setLastCaughtUpTimestamp(nowMillis)))
-            .setObservers(
-                List.of(
-                    new ReplicaState()
-                        .setReplicaId(broker.node.id())
-                        .setLastCaughtUpTimestamp(nowMillis - lagMillis)));
+                        .setReplicaId(controllerId + 1)
+                        .setLastFetchTimestamp(nowMillis - voterFetchAgeMillis)));
     AtomicInteger answerCount = new AtomicInteger();
     broker.setResponse(
         ApiKeys.DESCRIBE_QUORUM,

@@ -1,10 +1,12 @@
 package dev.braid.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.KafkaSettings;
 import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.localkafka.BrokerAddress;
@@ -165,6 +167,38 @@ class SecuredKafkaIT {
   }
 
   @Test
+  void submissionWithoutDescribeOnTheClusterIsRefused() throws Exception {
+    String address = addressesByListener.get("plain");
+    CountingJob job = new CountingJob(cluster, "plain-denied");
+    TopicAdministrator administrator =
+        new TopicAdministrator(cluster.kafkaSettings, "file:///store");
+    SourcePlan source = new SourcePlan("events", address, "plain-denied", List.of(), false);
+    AclBinding denial = createClusterBinding(AclPermissionType.DENY);
+    createAcls(List.of(denial));
+    try {
+      // The broker applies an ACL after the controller has acknowledged it.
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThatThrownBy(() -> administrator.describeInputTopic(source))
+                  .isInstanceOf(TopicException.class));
+
+      TestClient.Reply reply = job.submitJob(client, address, address);
+
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.text()).contains("Describe on the Kafka cluster");
+    } finally {
+      try (Admin admin =
+          Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {
+        admin.deleteAcls(List.of(denial.toFilter())).all().get();
+      }
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThatCode(() -> administrator.describeInputTopic(source))
+                  .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
   void serverThatNoSettingsListGetsNoConnection() throws IOException {
     CountingJob job = new CountingJob(cluster, "unlisted");
     try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
@@ -283,7 +317,14 @@ class SecuredKafkaIT {
     }
     bindings.addAll(allowOperations(ResourceType.GROUP, "braid-", "Read"));
     bindings.addAll(allowOperations(ResourceType.TRANSACTIONAL_ID, "braid-", "Write Describe"));
+    bindings.add(createClusterBinding(AclPermissionType.ALLOW));
     createAcls(bindings);
+  }
+
+  private static AclBinding createClusterBinding(AclPermissionType permission) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL),
+        new AccessControlEntry("User:braid", "*", AclOperation.DESCRIBE, permission));
   }
 
   private static void createAcls(List<AclBinding> bindings) throws Exception {

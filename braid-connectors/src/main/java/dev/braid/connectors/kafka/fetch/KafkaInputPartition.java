@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.EpochEndLookup;
+import dev.braid.connectors.kafka.topic.PartitionCountCheck;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.InputPartition;
@@ -21,6 +22,7 @@ public final class KafkaInputPartition implements InputPartition {
   private final FetchScheduler scheduler;
   private final int jobId;
   private final Executor loop;
+  private final PartitionCountCheck partitionCountCheck;
 
   /** Until it is set, a recovery is waiting for the offsets. For the client thread only. */
   private boolean hasDeliveredOffsets;
@@ -33,6 +35,7 @@ public final class KafkaInputPartition implements InputPartition {
     this.scheduler = scheduler;
     this.jobId = jobId;
     this.loop = loop;
+    this.partitionCountCheck = new PartitionCountCheck(client.thread(), client.metadata());
   }
 
   @Override
@@ -64,13 +67,19 @@ public final class KafkaInputPartition implements InputPartition {
   public void close() {}
 
   private CompletableFuture<PartitionOffsets> resolveOffsets() {
-    long requestNanos = System.nanoTime();
+    // The settings are needed last, and their request can overlap the others.
+    Futures.ignoreOutcome(client.metadata().requestSettings());
+    // A view is complete only as far as all its partitions are, so one of them can check for all.
+    CompletableFuture<Boolean> countCheck =
+        partition == 0
+            ? partitionCountCheck.startCheck(partition)
+            : CompletableFuture.completedFuture(true);
     CompletableFuture<PartitionOffsets> request =
         hasDeliveredOffsets
             ? client.offsets().requestBatchedOffsets(partition)
             : client.offsets().requestOffsets(partition);
     return request
-        .thenCompose(offsets -> confirmPartitionCount(offsets, requestNanos))
+        .thenCompose(offsets -> addPartitionCount(offsets, countCheck))
         .thenCompose(
             offsets ->
                 client
@@ -79,15 +88,13 @@ public final class KafkaInputPartition implements InputPartition {
                     .thenApply(settings -> acceptOffsets(offsets, settings)));
   }
 
-  /** A view is complete only as far as all its partitions are, so one of them can check for all. */
-  private CompletableFuture<PartitionOffsets> confirmPartitionCount(
-      PartitionOffsets offsets, long requestNanos) {
-    return partition == 0
-        ? client
-            .metadata()
-            .requestPartitionCount(partition, requestNanos)
-            .thenApply(found -> offsets.withPartitionCount(found.count(), found.isCurrent()))
-        : CompletableFuture.completedFuture(offsets);
+  private CompletableFuture<PartitionOffsets> addPartitionCount(
+      PartitionOffsets offsets, CompletableFuture<Boolean> countCheck) {
+    return partitionCountCheck
+        .waitForCheck(countCheck)
+        .thenApply(
+            isCurrent ->
+                offsets.withPartitionCount(client.metadata().getPartitionCount(), isCurrent));
   }
 
   /** This takes a request only from an election until the source has read the next record. */

@@ -51,11 +51,6 @@ final class BrokerDirectory {
     return liveBrokers;
   }
 
-  /** Returns the live brokers and the topic's replicas. */
-  List<Node> listKnownBrokers() {
-    return List.copyOf(brokersById.values());
-  }
-
   @Nullable Node findBroker(int id) {
     return brokersById.get(id);
   }

@@ -1,7 +1,6 @@
 package dev.braid.connectors.kafka.topic;
 
 import dev.braid.connectors.kafka.client.ClientThread;
-import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.core.connector.PartitionOffsets;
 import java.time.Duration;
@@ -48,8 +47,6 @@ public final class OffsetResolver {
   }
 
   private CompletableFuture<PartitionOffsets> attemptRequest(int partition, long delayNanos) {
-    // The batch needs the settings, whose request can overlap the one for the leader.
-    Futures.ignoreOutcome(metadata.requestSettings());
     return metadata
         .resolveLeader(partition, failedPartitions.contains(partition))
         .thenCompose(ignored -> joinNextBatch(partition, delayNanos))
@@ -76,14 +73,6 @@ public final class OffsetResolver {
     Map<Integer, CompletableFuture<PartitionOffsets>> batch = nextBatch;
     nextBatch = new HashMap<>();
     lastBatchNanos = System.nanoTime();
-    Futures.handleOutcome(
-        metadata.requestSettings(),
-        settings -> startRounds(batch, settings),
-        failure -> batch.values().forEach(result -> result.completeExceptionally(failure)));
-  }
-
-  private void startRounds(
-      Map<Integer, CompletableFuture<PartitionOffsets>> batch, TopicSettings settings) {
     Map<Node, OffsetRound> roundsByLeader = new HashMap<>();
     batch.forEach(
         (partition, result) -> {
@@ -91,8 +80,7 @@ public final class OffsetResolver {
             roundsByLeader
                 .computeIfAbsent(
                     metadata.getLeader(partition),
-                    leader ->
-                        new OffsetRound(client, metadata, leader, settings.minInSyncReplicas()))
+                    leader -> new OffsetRound(client, metadata, leader))
                 .addPartition(partition, result);
           } catch (RetriableException noLeader) {
             result.completeExceptionally(noLeader);

@@ -12,14 +12,12 @@ import dev.braid.core.connector.PartitionOffsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -35,29 +33,20 @@ import org.jspecify.annotations.Nullable;
  * leader with their replicas. The second step also shows that the topic was not recreated.
  */
 final class OffsetRound {
-  /** How long a silent replica, and then a silent controller, can delay the offsets. */
+  /** How long a replica may be silent before Kafka's controller is asked. */
   private static final long REPLICA_WAIT_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** Kafka replaces an isolated leader only after a session timeout, of 9 s by default. */
-  private static final Duration MAX_METADATA_AGE = Duration.ofSeconds(4);
-
-  private final class Query {
+  private static final class Query {
     final PartitionState state;
     final LeaderConfirmation confirmation;
     final CompletableFuture<PartitionOffsets> result;
-    final Set<Integer> answeringIds = new HashSet<>();
 
     /** The start, stable and end offsets, in the order of their requests. */
     final List<Long> offsets = new ArrayList<>();
 
     Query(PartitionState state, CompletableFuture<PartitionOffsets> result) {
       this.state = state;
-      this.confirmation =
-          new LeaderConfirmation(
-              state.leaderId(),
-              state.leaderEpoch(),
-              minInSyncReplicas,
-              () -> checkFreshness(answeringIds));
+      this.confirmation = new LeaderConfirmation(state.leaderId(), state.leaderEpoch());
       this.result = result;
     }
   }
@@ -65,18 +54,13 @@ final class OffsetRound {
   private final ClientThread client;
   private final TopicMetadata metadata;
   private final Node leader;
-  private final int minInSyncReplicas;
   private final Map<Integer, Query> queries = new HashMap<>();
-  private final long startNanos = System.nanoTime();
+  private @Nullable Exception controllerFailure;
 
-  /** Completes when the brokers that are no replicas have answered, if they were asked. */
-  private @Nullable CompletableFuture<?> nonReplicaReports;
-
-  OffsetRound(ClientThread client, TopicMetadata metadata, Node leader, int minInSyncReplicas) {
+  OffsetRound(ClientThread client, TopicMetadata metadata, Node leader) {
     this.client = client;
     this.metadata = metadata;
     this.leader = leader;
-    this.minInSyncReplicas = minInSyncReplicas;
   }
 
   void addPartition(int partition, CompletableFuture<PartitionOffsets> result) {
@@ -84,12 +68,11 @@ final class OffsetRound {
   }
 
   void startRequests() {
-    metadata.prepareFreshnessCheck(leader);
     Futures.handleOutcome(
         listOffsets(EARLIEST_TIMESTAMP, READ_UNCOMMITTED)
             .thenCompose(ignored -> listOffsets(LATEST_TIMESTAMP, READ_COMMITTED))
             .thenCompose(ignored -> listOffsets(LATEST_TIMESTAMP, READ_UNCOMMITTED))
-            .thenCompose(ignored -> queryReplicas()),
+            .thenCompose(ignored -> confirmLeader()),
         ignored -> queries.forEach(this::failUnconfirmedQuery),
         failure -> queries.values().forEach(query -> query.result.completeExceptionally(failure)));
   }
@@ -128,51 +111,43 @@ final class OffsetRound {
     }
   }
 
+  private CompletableFuture<Void> confirmLeader() {
+    CompletableFuture<?> replicaReports = queryReplicas();
+    return CompletableFuture.allOf(
+        replicaReports,
+        CompletableFuture.anyOf(replicaReports, client.startDelay(REPLICA_WAIT_NANOS))
+            .thenCompose(ignored -> maybeQueryController()));
+  }
+
+  private CompletableFuture<Void> maybeQueryController() {
+    List<Integer> partitions =
+        queries.entrySet().stream()
+            .filter(entry -> !entry.getValue().result.isDone())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (partitions.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return metadata
+        .confirmBroker(leader)
+        .thenCompose(ignored -> metadata.requestPartitionsFrom(leader.id(), partitions))
+        .thenAccept(states -> addReport(leader.id(), states, /* isCurrent= */ true))
+        .exceptionally(
+            failure -> {
+              controllerFailure = Futures.unwrapFailure(failure);
+              return null;
+            });
+  }
+
   /**
    * A replica that fails to answer, or does not know the topic, only withholds its confirmation.
    */
-  private CompletableFuture<Void> queryReplicas() {
-    client.scheduleAction(REPLICA_WAIT_NANOS, this::stopWaiting);
-    return queryBrokers(PartitionState::replicaIds)
-        .thenRun(this::stopWaiting)
-        .thenCompose(
-            ignored ->
-                nonReplicaReports == null
-                    ? CompletableFuture.completedFuture(null)
-                    : nonReplicaReports
-                        .thenRun(this::stopWaiting)
-                        .thenCompose(unused -> waitForController()));
-  }
-
-  private CompletableFuture<Void> waitForController() {
-    return CompletableFuture.anyOf(
-            metadata.getLastFreshnessRequest(leader), client.startDelay(REPLICA_WAIT_NANOS))
-        .thenRun(this::stopWaiting);
-  }
-
-  /** If the replicas are not enough, the other brokers can complete a majority. */
-  private boolean checkFreshness(Set<Integer> answeringIds) {
-    if (metadata.checkFreshness(leader, answeringIds, startNanos - MAX_METADATA_AGE.toNanos())) {
-      return true;
-    }
-    if (nonReplicaReports == null) {
-      List<Integer> brokerIds = metadata.listKnownBrokerIds();
-      nonReplicaReports =
-          queryBrokers(
-              state -> brokerIds.stream().filter(id -> !state.replicaIds().contains(id)).toList());
-      // A request to a silent replica can still be pending when the controller answers.
-      Futures.ignoreOutcome(metadata.getLastFreshnessRequest(leader).thenRun(this::stopWaiting));
-    }
-    return false;
-  }
-
-  private CompletableFuture<?> queryBrokers(
-      Function<PartitionState, List<Integer>> selectBrokerIds) {
+  private CompletableFuture<?> queryReplicas() {
     Map<Integer, List<Integer>> partitionsByBroker = new HashMap<>();
     queries.forEach(
         (partition, query) -> {
           if (!query.result.isDone()) {
-            for (int id : selectBrokerIds.apply(query.state)) {
+            for (int id : query.state.replicaIds()) {
               partitionsByBroker.computeIfAbsent(id, unused -> new ArrayList<>()).add(partition);
             }
           }
@@ -188,7 +163,7 @@ final class OffsetRound {
                           maybeFailUnsupportedLeader(id, Futures.unwrapFailure(failure));
                           return Map.of();
                         })
-                    .thenAccept(states -> addReport(id, states))));
+                    .thenAccept(states -> addReport(id, states, /* isCurrent= */ false))));
     return Futures.collectResults(reports);
   }
 
@@ -202,23 +177,14 @@ final class OffsetRound {
     }
   }
 
-  private void addReport(int brokerId, Map<Integer, PartitionState> states) {
+  private void addReport(int brokerId, Map<Integer, PartitionState> states, boolean isCurrent) {
     queries.forEach(
         (partition, query) -> {
           PartitionState state = states.get(partition);
           if (state != null) {
-            query.answeringIds.add(brokerId);
-            query.confirmation.addReport(brokerId, state);
+            query.confirmation.addReport(brokerId, state, isCurrent);
             maybeCompleteQuery(partition, query);
           }
-        });
-  }
-
-  private void stopWaiting() {
-    queries.forEach(
-        (partition, query) -> {
-          query.confirmation.stopWaiting();
-          maybeCompleteQuery(partition, query);
         });
   }
 
@@ -245,8 +211,12 @@ final class OffsetRound {
   private void failUnconfirmedQuery(int partition, Query query) {
     if (!query.result.isDone()) {
       query.result.completeExceptionally(
-          new NotEnoughReplicasException(
-              describeLeader(partition) + " was confirmed by too few replicas"));
+          controllerFailure instanceof ClusterAuthorizationException denial
+              ? denial
+              : new NotEnoughReplicasException(
+                  describeLeader(partition)
+                      + " was confirmed by too few replicas, and not by Kafka's controller",
+                  controllerFailure));
     }
   }
 

@@ -7,5 +7,4 @@ import java.util.List;
  *
  * @param leaderId the leader's broker id, or -1 if there is none
  */
-public record PartitionState(
-    int leaderId, int leaderEpoch, List<Integer> replicaIds, List<Integer> inSyncReplicaIds) {}
+public record PartitionState(int leaderId, int leaderEpoch, List<Integer> replicaIds) {}

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toMap;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
@@ -45,26 +43,13 @@ public final class TopicMetadata {
   /** Readers learn of a new leader from a failure, so this only updates the list of brokers. */
   private static final Duration BACKGROUND_MAX_AGE = Duration.ofMinutes(5);
 
-  /** How long a silent broker can delay a partition count that is current without it. */
-  private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofMillis(200);
-
-  /** How long after its last contact with the controller a broker can answer for silent ones. */
-  private static final Duration PARTITION_COUNT_MAX_AGE = Duration.ofSeconds(2);
-
-  /** A number of partitions. Unless it {@code isCurrent}, a silent broker may know more. */
-  public record PartitionCount(int count, boolean isCurrent) {}
-
-  /** A request for added partitions, which is sent when {@code predecessor} completes. */
-  private record PartitionCheck(
-      CompletableFuture<Boolean> predecessor, CompletableFuture<Boolean> answer) {}
-
   private final ClientThread client;
   private final TopicReference topic;
   private final TopicIdentity identity;
   private final BrokerDirectory brokers;
   private final MetadataFreshness freshness;
   private final Map<Integer, PartitionState> partitions = new HashMap<>();
-  private final Map<Integer, PartitionCheck> lastChecksByBrokerId = new HashMap<>();
+
   private final CachedRequest<Void> leaders;
   private final CachedRequest<TopicSettings> settings;
   private int partitionCount;
@@ -159,69 +144,19 @@ public final class TopicMetadata {
     return brokers.listLiveBrokers();
   }
 
-  /**
-   * Asks for added partitions at all brokers but the leader of {@code partition}, which an {@link
-   * OffsetRound} has asked. That leader may have lost Kafka's controller, but a broker that has
-   * acknowledged a record knows its partition.
-   *
-   * @param requestNanos the instant for which the count has to be current
-   */
-  public CompletableFuture<PartitionCount> requestPartitionCount(int partition, long requestNanos) {
-    Node leader = getLeader(partition);
-    Set<Integer> answeringIds = new HashSet<>(Set.of(leader.id()));
-    CompletableFuture<Boolean> majority = new CompletableFuture<>();
-    List<CompletableFuture<Void>> awaitedAnswers = new ArrayList<>();
-    for (Node broker : brokers.listKnownBrokers()) {
-      if (broker.id() == leader.id()) {
-        continue;
-      }
-      CompletableFuture<Void> answer =
-          queuePartitionCheck(broker)
-              .thenAccept(
-                  hasAnswered -> {
-                    if (hasAnswered
-                        && answeringIds.add(broker.id())
-                        && isSufficientMajority(answeringIds)) {
-                      majority.complete(true);
-                    }
-                  });
-      if (!client.isFailing(broker)) {
-        awaitedAnswers.add(answer);
-      }
-    }
-    BooleanSupplier isCurrent =
-        () ->
-            checkFreshness(leader, answeringIds, requestNanos - PARTITION_COUNT_MAX_AGE.toNanos());
-    CompletableFuture<?> allAnswers = Futures.collectResults(awaitedAnswers);
-    return CompletableFuture.anyOf(allAnswers, client.startDelay(PARTITION_COUNT_TIMEOUT.toNanos()))
-        .thenCompose(
-            ignored ->
-                isCurrent.getAsBoolean()
-                    ? CompletableFuture.completedFuture(ignored)
-                    : CompletableFuture.anyOf(
-                        allAnswers, majority, freshness.getLastRenewal(leader)))
-        .thenApply(ignored -> new PartitionCount(partitionCount, isCurrent.getAsBoolean()));
+  Set<Integer> getExpectedBrokerIds() {
+    return expectedBrokerIds;
   }
 
-  /**
-   * Returns whether the brokers with {@code answeringIds}, which include {@code leader}, can answer
-   * for the silent ones.
-   */
-  boolean checkFreshness(Node leader, Set<Integer> answeringIds, long sinceNanos) {
-    return isSufficientMajority(answeringIds) || freshness.checkBroker(leader, sinceNanos);
+  /** See {@link MetadataFreshness#confirmBroker}. */
+  CompletableFuture<Void> confirmBroker(Node broker) {
+    return freshness.confirmBroker(broker);
   }
 
-  /** Lets the controller answer during the requests that precede {@link #checkFreshness}. */
-  void prepareFreshnessCheck(Node leader) {
-    freshness.maybeRenewConfirmation(leader);
-  }
-
-  CompletableFuture<?> getLastFreshnessRequest(Node leader) {
-    return freshness.getLastRenewal(leader);
-  }
-
-  List<Integer> listKnownBrokerIds() {
-    return brokers.listKnownBrokers().stream().map(Node::id).toList();
+  /** Raises the partition count to the one that the broker with {@code brokerId} knows now. */
+  CompletableFuture<Void> requestAddedPartitions(int brokerId) {
+    return requestRanges(brokerId, List.of(new PartitionRange(partitionCount, Integer.MAX_VALUE)))
+        .thenAccept(ignored -> {});
   }
 
   /**
@@ -230,6 +165,15 @@ public final class TopicMetadata {
    */
   CompletableFuture<Map<Integer, PartitionState>> requestPartitionsFrom(
       int brokerId, Collection<Integer> indexes) {
+    return requestRanges(brokerId, PartitionRange.coverPartitions(indexes, partitionCount));
+  }
+
+  public void invalidateSettings() {
+    settings.invalidateResult();
+  }
+
+  private CompletableFuture<Map<Integer, PartitionState>> requestRanges(
+      int brokerId, List<PartitionRange> ranges) {
     Map<Integer, PartitionState> reported = new HashMap<>();
     Node broker = brokers.findBroker(brokerId);
     CompletableFuture<?> requests =
@@ -237,49 +181,11 @@ public final class TopicMetadata {
             ? CompletableFuture.failedFuture(
                 new LeaderNotAvailableException("Kafka broker " + brokerId + " is offline"))
             : Futures.collectResults(
-                PartitionRange.coverPartitions(indexes, partitionCount).stream()
-                    .map(range -> requestRange(broker, range, reported))
-                    .toList());
+                ranges.stream().map(range -> requestRange(broker, range, reported)).toList());
     // The broker may be back at another address.
     Futures.handleOutcome(
         requests, ignored -> {}, failure -> refreshLeadersInBackground(LEADERS_MAX_AGE));
     return requests.thenApply(ignored -> reported);
-  }
-
-  public void invalidateSettings() {
-    settings.invalidateResult();
-  }
-
-  /**
-   * Keeps one request in flight for each broker, so that a slow one accumulates no queue. Callers
-   * share only an unsent request, whose answer is at least as new as their call.
-   */
-  private CompletableFuture<Boolean> queuePartitionCheck(Node broker) {
-    PartitionCheck last = lastChecksByBrokerId.get(broker.id());
-    if (last != null && !last.predecessor().isDone()) {
-      return last.answer();
-    }
-    CompletableFuture<Boolean> predecessor =
-        last == null ? CompletableFuture.completedFuture(true) : last.answer();
-    PartitionRange range = new PartitionRange(partitionCount, Integer.MAX_VALUE);
-    CompletableFuture<Boolean> answer =
-        predecessor
-            .thenCompose(ignored -> requestRange(broker, range, new HashMap<>()))
-            .handle((ignored, failure) -> failure == null);
-    lastChecksByBrokerId.put(broker.id(), new PartitionCheck(predecessor, answer));
-    return answer;
-  }
-
-  /**
-   * A majority replaces the controller's confirmation if no broker is silent, or if a silent one
-   * may have been the active controller. A broker forwards no request for 30 s after it has sent
-   * one to a lost controller.
-   */
-  private boolean isSufficientMajority(Set<Integer> answeringIds) {
-    List<Integer> silentIds =
-        expectedBrokerIds.stream().filter(id -> !answeringIds.contains(id)).toList();
-    return 2 * answeringIds.size() > expectedBrokerIds.size()
-        && (silentIds.isEmpty() || silentIds.stream().anyMatch(freshness::isPossibleController));
   }
 
   private void refreshLeadersInBackground(Duration maxAge) {
@@ -324,10 +230,7 @@ public final class TopicMetadata {
       mergePartition(
           partition.partitionIndex(),
           new PartitionState(
-              partition.leaderId(),
-              partition.leaderEpoch(),
-              partition.replicaNodes(),
-              partition.isrNodes()));
+              partition.leaderId(), partition.leaderEpoch(), partition.replicaNodes()));
     }
     Set<Integer> brokerIds = new HashSet<>(response.brokersById().keySet());
     partitions.values().forEach(state -> brokerIds.addAll(state.replicaIds()));
@@ -367,10 +270,7 @@ public final class TopicMetadata {
     for (DescribeTopicPartitionsResponsePartition partition : description.partitions()) {
       PartitionState state =
           new PartitionState(
-              partition.leaderId(),
-              partition.leaderEpoch(),
-              partition.replicaNodes(),
-              partition.isrNodes());
+              partition.leaderId(), partition.leaderEpoch(), partition.replicaNodes());
       reported.put(partition.partitionIndex(), state);
       mergePartition(partition.partitionIndex(), state);
     }
