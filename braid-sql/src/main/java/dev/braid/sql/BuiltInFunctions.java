@@ -23,6 +23,9 @@ final class BuiltInFunctions {
                   + " POSITION STRPOS STARTS_WITH REPLACE SPLIT_PART")
               .split(" "));
 
+  /** A job can declare a function with one of these names, which then takes precedence. */
+  private static final Set<String> UNRESERVED_NAMES = Set.of("CARDINALITY");
+
   private final Call call;
   private final Syntax syntax;
   private final List<TypedExpression> arguments;
@@ -36,6 +39,10 @@ final class BuiltInFunctions {
     this.arguments = arguments;
     this.repetitions = repetitions;
     this.dialect = dialect;
+  }
+
+  static boolean isBuiltIn(String name) {
+    return NAMES.contains(name) || UNRESERVED_NAMES.contains(name);
   }
 
   TypedExpression translateCall() throws JobFileException {

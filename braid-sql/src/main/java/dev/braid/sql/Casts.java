@@ -46,6 +46,7 @@ final class Casts {
     Expression source = value.expression();
     return switch (value.resolveType()) {
       case VARCHAR -> source;
+      case ARRAY -> throw new IllegalArgumentException("an ARRAY is not a value of an expression");
       case TIMESTAMP -> Expression.Call.of(Operation.FORMAT_TIMESTAMP, source);
       case BIGINT, DECIMAL ->
           Expression.Call.of(Operation.FORMAT_NUMBER, source, new NumberLiteral(value.scale()));
@@ -142,6 +143,7 @@ final class Casts {
             : Expression.Call.of(Operation.LTRIM, Expression.Call.of(Operation.RTRIM, text));
     return switch (target.type()) {
       case VARCHAR -> text;
+      case ARRAY -> throw new IllegalArgumentException("ARRAY is not a type of a CAST");
       case BIGINT ->
           Expression.Call.of(
               isPostgres ? Operation.PARSE_SIGNED_INTEGER : Operation.PARSE_INTEGER, trimmed);

@@ -2,7 +2,6 @@ package dev.braid.sql;
 
 import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.plan.ViewPlan;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param languageVersion a {@link dev.braid.core.plan.ViewPlan#languageVersion}
  * @param timestampUnit that of the source when the view was created
- * @param columnTypes by the index of the source column
  */
-record Dialect(
-    int languageVersion, @Nullable TimestampUnit timestampUnit, List<PostgresType> columnTypes) {
+record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit) {
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;

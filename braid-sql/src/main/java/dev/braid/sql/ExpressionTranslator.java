@@ -69,10 +69,13 @@ final class ExpressionTranslator {
   TypedExpression translateValue(Syntax syntax) throws JobFileException {
     var tree = syntax.tree();
     if (tree instanceof Column) {
-      TypedExpression value = scope.resolveColumn(syntax);
-      return value.expression() instanceof Expression.ColumnReference column
-          ? value.withPostgresType(dialect.columnTypes().get(column.index()))
-          : value;
+      ColumnBinding column = scope.resolveColumn(syntax, this);
+      if (column.type() == ColumnType.ARRAY) {
+        throw syntax.createError(
+            syntax.quoteText() + " is an ARRAY; use a subscript, CARDINALITY or CROSS JOIN UNNEST");
+      }
+      return new TypedExpression(column.expression(), column.type(), column.scale(), syntax)
+          .withPostgresType(column.postgresType());
     }
     Call call = Call.parseCall(syntax);
     if (call != null) {
@@ -116,6 +119,22 @@ final class ExpressionTranslator {
         : new TypedExpression(predicates.translatePredicate(syntax), BOOLEAN, syntax);
   }
 
+  ColumnBinding resolveArray(Syntax syntax) throws JobFileException {
+    ColumnBinding column =
+        syntax.tree() instanceof Column ? scope.resolveColumn(syntax, this) : null;
+    if (column == null || column.type() != ColumnType.ARRAY) {
+      throw syntax.createError("expected an ARRAY column, but found " + syntax.quoteText());
+    }
+    return column;
+  }
+
+  /** Translates the operand of IS NULL, which can also be an ARRAY. */
+  Expression translateAnyType(Syntax syntax) throws JobFileException {
+    return syntax.tree() instanceof Column
+        ? scope.resolveColumn(syntax, this).expression()
+        : translateValue(syntax).expression();
+  }
+
   TypedExpression translateChild(Syntax parent, net.sf.jsqlparser.expression.Expression child)
       throws JobFileException {
     return translateValue(parent.enterChild(child));
@@ -154,7 +173,7 @@ final class ExpressionTranslator {
       throw syntax.createError(
           call.name() + " is allowed only in an output column, and not in another aggregate");
     }
-    if (declared == null && !BuiltInFunctions.NAMES.contains(call.name())) {
+    if (declared == null && !BuiltInFunctions.isBuiltIn(call.name())) {
       String advice =
           WindowClause.GROUPING_FUNCTION.matcher(call.name()).matches()
               ? " here; " + WindowClause.USAGE
@@ -163,6 +182,13 @@ final class ExpressionTranslator {
     }
     if (call.filter() != null) {
       throw syntax.createError(call.name() + " is no aggregate, and takes no FILTER");
+    }
+    if (declared == null && call.name().equals("CARDINALITY")) {
+      call.checkArgumentCount(1, 1);
+      Expression array = resolveArray(call.arguments().get(0)).expression();
+      return new TypedExpression(
+              Expression.Call.of(Operation.CARDINALITY, array), ColumnType.BIGINT, syntax)
+          .withPostgresType(PostgresType.INTEGER);
     }
     List<TypedExpression> arguments = translateValues(call.arguments());
     return declared != null

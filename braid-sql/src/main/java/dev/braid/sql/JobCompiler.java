@@ -51,8 +51,8 @@ public final class JobCompiler {
   private final int defaultVersion;
 
   private boolean hasNewView;
-  private List<PostgresType> columnTypes = List.of();
-  private @Nullable SourcePlan source;
+
+  private @Nullable DeclaredSource source;
 
   private JobCompiler(
       String jobText,
@@ -156,7 +156,7 @@ public final class JobCompiler {
     if (source == null || views.isEmpty()) {
       throw tokens.createError("a job needs a CREATE SOURCE and a CREATE MATERIALIZED VIEW");
     }
-    return new JobPlan(source, List.copyOf(views), List.copyOf(sinks));
+    return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks));
   }
 
   private void readStatement() throws JobFileException {
@@ -181,11 +181,12 @@ public final class JobCompiler {
 
   private void readSource(Token start) throws JobFileException {
     if (source != null) {
-      throw new JobFileException(start, "a job has one source, and this one has " + source.name());
+      throw new JobFileException(
+          start, "a job has one source, and this one has " + source.plan().name());
     }
     String name = declareName("source");
     SourceColumnReader.ColumnList columnList = SourceColumnReader.readColumns(tokens);
-    columnTypes = columnList.postgresTypes();
+
     ConnectorOptions options =
         new ConnectorOptions(
             tokens, parameters, List.of("strict_types", "start_from", "timestamp_unit"));
@@ -193,7 +194,7 @@ public final class JobCompiler {
         options.getChoice("strict_types", List.of("false", "true")).equals("true");
     long startMillis = options.getStartMillis("start_from");
     TimestampUnit timestampUnit = options.getTimestampUnit("timestamp_unit");
-    source =
+    SourcePlan plan =
         new SourcePlan(
             name,
             options.getBootstrapServers(),
@@ -202,6 +203,7 @@ public final class JobCompiler {
             strictTypes,
             startMillis,
             timestampUnit);
+    source = new DeclaredSource(plan, columnList.postgresTypes());
   }
 
   private void readFunction(Token start) throws JobFileException {
@@ -240,7 +242,7 @@ public final class JobCompiler {
 
   private void readView(Token start) throws JobFileException {
     checkStageCount(views.size(), "views", start);
-    SourcePlan input = getSource(start);
+    DeclaredSource input = getSource(start);
     String name = declareName("view");
     long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
@@ -252,9 +254,8 @@ public final class JobCompiler {
     hasNewView |= stored == null && defaultVersion == Dialect.CURRENT_VERSION;
     Dialect dialect =
         stored == null
-            ? new Dialect(defaultVersion, input.timestampUnit(), columnTypes)
-            : new Dialect(
-                stored.plan().languageVersion(), stored.source().timestampUnit(), columnTypes);
+            ? new Dialect(defaultVersion, input.plan().timestampUnit())
+            : new Dialect(stored.plan().languageVersion(), stored.source().timestampUnit());
     try {
       views.add(
           ViewPlanner.planView(
@@ -284,7 +285,7 @@ public final class JobCompiler {
 
   private void readSink(Token start) throws JobFileException {
     checkStageCount(sinks.size(), "sinks", start);
-    SourcePlan input = getSource(start);
+    SourcePlan input = getSource(start).plan();
     String name = declareName("sink");
     tokens.expectKeyword("FROM");
     int view = findView(tokens.readName("a view name"));
@@ -324,7 +325,7 @@ public final class JobCompiler {
     return name.text();
   }
 
-  private SourcePlan getSource(Token statement) throws JobFileException {
+  private DeclaredSource getSource(Token statement) throws JobFileException {
     if (source == null) {
       throw new JobFileException(statement, "the first statement must be CREATE SOURCE");
     }

@@ -3,6 +3,7 @@ package dev.braid.sql;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.ST_SEMICOLON;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import net.sf.jsqlparser.parser.CCJSqlParserTokenManager;
@@ -44,23 +45,49 @@ final class JobLexer {
     while (true) {
       Token token = readToken(lexer, characters, text);
       checkToken(token);
-      depth = Math.max(0, depth + (token.image.equals("(") ? 1 : token.image.equals(")") ? -1 : 0));
+      depth = Math.max(0, depth + getBracketDepthChange(token));
 
       boolean isOperand =
           !tokens.isEmpty() && KeywordContext.precedesOperand(tokens.get(tokens.size() - 1));
       caseDepth = Math.max(0, caseDepth + getCaseDepthChange(token, isOperand));
       if (depth + caseDepth > MAX_NESTING_DEPTH) {
         throw new JobFileException(
-            token, "parentheses and CASE are nested deeper than " + MAX_NESTING_DEPTH + " levels");
+            token,
+            "parentheses, subscripts and CASE are nested deeper than "
+                + MAX_NESTING_DEPTH
+                + " levels");
       }
       // The lexer takes two empty lines as the end of a statement.
       if (token.kind != ST_SEMICOLON || !token.image.isBlank()) {
         tokens.add(token);
       }
       if (token.kind == EOF) {
+        checkBrackets(tokens);
         return tokens;
       }
     }
+  }
+
+  private static void checkBrackets(List<Token> tokens) throws JobFileException {
+    ArrayDeque<Token> openBrackets = new ArrayDeque<>();
+    for (Token token : tokens) {
+      if (token.image.equals("[")) {
+        openBrackets.push(token);
+      } else if (token.image.equals("]")) {
+        openBrackets.poll();
+      }
+    }
+    if (!openBrackets.isEmpty()) {
+      throw new JobFileException(openBrackets.pop(), "the bracket is never closed");
+    }
+  }
+
+  private static int getBracketDepthChange(Token token) {
+    return switch (token.image) {
+      case "(", "[" -> 1;
+      case ")", "]" -> -1;
+      default -> 0;
+    };
   }
 
   /** As an operand, END is the name of a column. */
@@ -101,10 +128,6 @@ final class JobLexer {
     }
     if (token.image.equals("$")) {
       throw new JobFileException(token, "a parameter must be inside quotes, as in '${name}'");
-    }
-    // A subscript nests without parentheses, so the depth limit would not bound the parser's time.
-    if (token.image.equals("[")) {
-      throw new JobFileException(token, "arrays and subscripts are not supported");
     }
   }
 }

@@ -19,7 +19,7 @@ final class KeywordContext {
 
   private static final Set<String> TOKENS_BEFORE_OPERAND =
       Set.of(
-          ("( , . + - * / % || = <> != < <= > >= SELECT WHERE BY AND OR NOT CASE WHEN THEN ELSE"
+          ("( [ , . + - * / % || = <> != < <= > >= SELECT WHERE BY AND OR NOT CASE WHEN THEN ELSE"
                   + " BETWEEN IN FROM FOR")
               .split(" ", -1));
 

@@ -52,7 +52,7 @@ final class PredicateTranslator {
       return new Expression.Not(values.translateCondition(syntax.enterChild(not.getExpression())));
     }
     if (tree instanceof IsNullExpression isNull) {
-      Expression operand = values.translateChild(syntax, isNull.getLeftExpression()).expression();
+      Expression operand = values.translateAnyType(syntax.enterChild(isNull.getLeftExpression()));
       return negateIf(isNull.isNot() || isNull.isUseNotNull(), new Expression.IsNull(operand));
     }
     if (tree instanceof IsBooleanExpression test) {

@@ -1,10 +1,8 @@
 package dev.braid.sql;
 
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_IDENTIFIER;
-import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_QUOTED_IDENTIFIER;
-
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +15,7 @@ record Query(
     Name table,
     Name qualifier,
     @Nullable WindowClause window,
+    List<UnnestClause> unnests,
     @Nullable Syntax where,
     List<Syntax> groupBy) {
   private static final int MAX_ITEM_COUNT = 256;
@@ -39,15 +38,16 @@ record Query(
     }
     WindowClause window = WindowClause.readClause(tokens, retentionMillis);
     Name table = window != null ? window.table() : tokens.readName("the source's name");
-    int nextKind = tokens.peekToken().kind;
-    boolean hasAlias =
-        tokens.acceptKeyword("AS") || nextKind == S_IDENTIFIER || nextKind == S_QUOTED_IDENTIFIER;
-    Name qualifier = hasAlias ? tokens.readName("an alias") : table;
+    Name qualifier = Objects.requireNonNullElse(tokens.readTableAlias(), table);
+    List<UnnestClause> unnests = new ArrayList<>();
+    for (UnnestClause unnest; (unnest = UnnestClause.readClause(tokens)) != null; ) {
+      unnests.add(unnest);
+    }
     Syntax where = tokens.acceptKeyword("WHERE") ? tokens.readExpression() : null;
     refuseUnsupportedClause(tokens);
     List<Syntax> groupBy = readGroupBy(tokens);
     refuseUnsupportedClause(tokens);
-    return new Query(items, table, qualifier, window, where, groupBy);
+    return new Query(items, table, qualifier, window, unnests, where, groupBy);
   }
 
   private static List<Item> readItems(TokenCursor tokens) throws JobFileException {
@@ -110,7 +110,13 @@ record Query(
           default -> null;
         };
     if (clause != null) {
-      String advice = clause.equals("WINDOW") ? "; for time windows, " + WindowClause.USAGE : "";
+      String advice =
+          switch (clause) {
+            case "WINDOW" -> "; for time windows, " + WindowClause.USAGE;
+            case "JOIN" ->
+                ", except as CROSS JOIN UNNEST(array) or LEFT JOIN UNNEST(array) ON TRUE";
+            default -> "";
+          };
       throw tokens.createError(clause + " is not supported" + advice);
     }
   }

@@ -72,6 +72,6 @@ record Syntax(Expression tree, Token position, int depth) {
   }
 
   String quoteText() {
-    return JobFileException.quoteText(tree.toString());
+    return JobFileException.quoteText(SubscriptedName.restoreDots(tree.toString()));
   }
 }

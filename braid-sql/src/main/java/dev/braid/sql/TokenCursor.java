@@ -2,6 +2,9 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 import static net.sf.jsqlparser.parser.CCJSqlParserConstants.EOF;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.ST_SEMICOLON;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_IDENTIFIER;
+import static net.sf.jsqlparser.parser.CCJSqlParserConstants.S_QUOTED_IDENTIFIER;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,6 +18,7 @@ import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.parser.SimpleCharStream;
 import net.sf.jsqlparser.parser.StringProvider;
 import net.sf.jsqlparser.parser.Token;
+import org.jspecify.annotations.Nullable;
 
 /** A position in a job file's tokens, from which keywords, names and expressions are read. */
 final class TokenCursor {
@@ -24,12 +28,27 @@ final class TokenCursor {
   private final List<Token> tokens;
 
   /** In upper case, the names that were read so far, to which an expression can refer. */
-  private final Set<String> names = new HashSet<>();
+  private final Set<String> names;
 
   private int index;
 
   TokenCursor(List<Token> tokens) {
+    this(tokens, new HashSet<>(), 0);
+  }
+
+  private TokenCursor(List<Token> tokens, Set<String> names, int index) {
     this.tokens = tokens;
+    this.names = names;
+    this.index = index;
+  }
+
+  /** Returns a second cursor in the same file. */
+  TokenCursor copyAt(int tokenIndex) {
+    return new TokenCursor(tokens, names, tokenIndex);
+  }
+
+  int getIndex() {
+    return index;
   }
 
   Token peekToken() {
@@ -70,6 +89,17 @@ final class TokenCursor {
     return matches;
   }
 
+  /** Skips the next tokens if they are all of {@code keywords}, and otherwise none. */
+  boolean acceptKeywords(String... keywords) {
+    for (int offset = 0; offset < keywords.length; offset++) {
+      if (!getToken(index + offset).image.equalsIgnoreCase(keywords[offset])) {
+        return false;
+      }
+    }
+    index += keywords.length;
+    return true;
+  }
+
   void expectKeyword(String keyword) throws JobFileException {
     if (!acceptKeyword(keyword)) {
       throw createExpectationError(
@@ -97,6 +127,14 @@ final class TokenCursor {
     return name;
   }
 
+  /** Reads {@code [AS] name}, or returns null if the next token is another keyword. */
+  @Nullable Name readTableAlias() throws JobFileException {
+    int kind = peekToken().kind;
+    return acceptKeyword("AS") || kind == S_IDENTIFIER || kind == S_QUOTED_IDENTIFIER
+        ? readName("an alias")
+        : null;
+  }
+
   /** Parses the longest expression that starts at the next token. */
   Syntax readExpression() throws JobFileException {
     if ((isAtClauseKeyword() && !isAtReference()) || isAtEnd()) {
@@ -114,7 +152,10 @@ final class TokenCursor {
       Token unexpected = next == null ? parser.token : next;
       throw new JobFileException(unexpected, "syntax error at " + describeToken(unexpected));
     }
-    index += feed.copies.indexOf(parser.token) + 1;
+    index = feed.endIndexes.get(feed.copies.indexOf(parser.token));
+    if (peekKeyword().equals("[")) {
+      throw createError("a subscript must follow the name of an ARRAY column");
+    }
     return new Syntax(tree, first, 0).enterChild(tree);
   }
 
@@ -134,7 +175,7 @@ final class TokenCursor {
     return parser.withAllowComplexParsing(true);
   }
 
-  private Token getToken(int tokenIndex) {
+  Token getToken(int tokenIndex) {
     return tokens.get(Math.min(tokenIndex, tokens.size() - 1));
   }
 
@@ -146,6 +187,10 @@ final class TokenCursor {
   private final class TokenFeed extends CCJSqlParserTokenManager {
     private final List<Token> copies = new ArrayList<>();
 
+    /** For each copy, the index after the tokens that it stands for. */
+    private final List<Integer> endIndexes = new ArrayList<>();
+
+    private int nextIndex = index;
     private boolean isLastTokenReference;
 
     TokenFeed() {
@@ -154,10 +199,21 @@ final class TokenCursor {
 
     @Override
     public Token getNextToken() {
-      Token original = getToken(index + copies.size());
-      isLastTokenReference =
-          KeywordContext.isReference(tokens, index + copies.size(), names, isLastTokenReference);
-      Token copy = new Token(isLastTokenReference ? S_IDENTIFIER : original.kind, original.image);
+      Token original = getToken(nextIndex);
+      int endIndex = SubscriptedName.findEndIndex(TokenCursor.this, nextIndex);
+      Token copy;
+      if (endIndex > nextIndex) {
+        isLastTokenReference = true;
+        copy = new SubscriptedName(TokenCursor.this, nextIndex, endIndex);
+        nextIndex = endIndex;
+      } else {
+        isLastTokenReference =
+            KeywordContext.isReference(tokens, nextIndex++, names, isLastTokenReference);
+        // Any other bracket ends the expression.
+        int kind = original.image.equals("[") ? ST_SEMICOLON : original.kind;
+        copy = new Token(isLastTokenReference ? S_IDENTIFIER : kind, original.image);
+      }
+      endIndexes.add(nextIndex);
       copy.beginLine = original.beginLine;
       copy.beginColumn = original.beginColumn;
       copy.endLine = original.endLine;

@@ -7,9 +7,7 @@ import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
-import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +27,7 @@ final class ViewPlanner {
   private static final int MAX_BLOB_COUNT = 16;
 
   private final Query query;
+  private final FromPlanner.Relation relation;
   private final ColumnScope scope;
   private final ExpressionTranslator translator;
 
@@ -41,51 +40,36 @@ final class ViewPlanner {
 
   private ViewPlanner(
       Query query,
-      SourcePlan source,
+      DeclaredSource source,
       Dialect dialect,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions)
       throws JobFileException {
     this.query = query;
-    RepetitionBudget repetitions = new RepetitionBudget();
-    ColumnScope sourceScope = new ColumnScope(source, query.qualifier(), null);
-    ExpressionTranslator timeTranslator =
-        new ExpressionTranslator(sourceScope, dialect, parameters, functions, repetitions, null);
-    WindowPlan window =
-        query.window() == null ? null : query.window().buildPlan(timeTranslator, parameters);
-    scope = new ColumnScope(source, query.qualifier(), window);
+    FromPlanner from = new FromPlanner(source, dialect, parameters, functions);
+    relation = from.planRelation(query);
+    scope = relation.scope();
     row = new RowBuilder(scope);
-    translator = new ExpressionTranslator(scope, dialect, parameters, functions, repetitions, null);
+    translator = from.createTranslator(scope, null);
     outputTranslator =
-        new ExpressionTranslator(
-            scope,
-            dialect,
-            parameters,
-            functions,
-            repetitions,
-            new AggregateTranslator(translator, row, functions, dialect));
+        from.createTranslator(scope, new AggregateTranslator(translator, row, functions, dialect));
   }
 
   static ViewPlan planView(
       String name,
       Query query,
-      SourcePlan source,
+      DeclaredSource source,
       JobParameters parameters,
       Map<String, DeclaredFunction> functions,
       Dialect dialect)
       throws JobFileException {
-    if (!query.table().matchesText(source.name())) {
-      throw new JobFileException(
-          query.table().position(),
-          "a view selects from the source %s, but found %s"
-              .formatted(source.name(), quoteText(query.table().text())));
-    }
+
     return new ViewPlanner(query, source, dialect, parameters, functions)
         .buildPlan(name, dialect.languageVersion());
   }
 
   private ViewPlan buildPlan(String name, int languageVersion) throws JobFileException {
-    Expression filter = translator.translateCondition(query.where());
+
     addKeyColumns();
     List<TypedExpression> values =
         outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());
@@ -105,12 +89,13 @@ final class ViewPlanner {
         new ViewPlan(
             name,
             layout,
-            filter,
+            relation.filter(),
             keyColumns,
             row.buildAggregates(),
             outputColumns,
             scope.window(),
-            languageVersion);
+            languageVersion,
+            relation.unnests());
     checkRecordExpressions(plan);
     return plan;
   }
@@ -149,7 +134,7 @@ final class ViewPlanner {
     if (findKeyColumn(key) >= 0) {
       throw entry.createError(key.syntax().quoteText() + " is in GROUP BY twice");
     }
-    String columnName = findColumnName(key.expression());
+    String columnName = findColumnName(key);
     keyColumns.add(
         new KeyColumn(
             columnName != null ? columnName : "#" + (keyColumns.size() + 1),
@@ -168,7 +153,7 @@ final class ViewPlanner {
       return query.items().get((int) position - 1).value();
     }
     Name name = ColumnScope.findBareName(entry);
-    if (name != null && scope.findColumn(List.of(name)) < 0) {
+    if (name != null && scope.findColumns(List.of(name)).isEmpty()) {
       for (Query.Item item : query.items()) {
         if (item.alias() != null && item.alias().matchesText(name.text())) {
           return item.value();
@@ -191,9 +176,14 @@ final class ViewPlanner {
     if (keyColumns.stream().anyMatch(column -> column.value().equals(expression))) {
       return;
     }
-    if (expression instanceof Expression.ColumnReference column) {
+    if (expression instanceof Expression.ColumnReference
+        || expression instanceof Expression.ArrayElement
+        || expression instanceof Expression.Ordinal) {
       throw output.createError(
-          quoteText(scope.source().columns().get(column.index()).name())
+          scope
+                  .findColumnWithValue(expression)
+                  .map(column -> quoteText(column.formatPath()))
+                  .orElse(output.quoteText())
               + " must be in GROUP BY or inside an aggregate");
     }
     if (expression instanceof Expression.UserCall call) {
@@ -214,7 +204,7 @@ final class ViewPlanner {
     }
     return call != null && AggregateTranslator.NAMES.contains(call.name())
         ? call.name().toLowerCase(Locale.ROOT)
-        : findColumnName(value.expression());
+        : findColumnName(value);
   }
 
   private String declareOutputName(Query.Item item, @Nullable String defaultName)
@@ -248,14 +238,15 @@ final class ViewPlanner {
     return -1;
   }
 
-  private @Nullable String findColumnName(Expression value) {
+  private @Nullable String findColumnName(TypedExpression typedValue) throws JobFileException {
+    Expression value = typedValue.expression();
     if (scope.listWindowBounds().contains(value)) {
       return value instanceof Expression.WindowStart ? WindowClause.START : WindowClause.END;
     }
-    if (!(value instanceof Expression.ColumnReference column)) {
-      return null;
-    }
-    List<String> fieldNames = scope.source().columns().get(column.index()).listFieldNames();
-    return fieldNames.get(fieldNames.size() - 1);
+    return scope.findColumns(ColumnScope.findPath(typedValue.syntax())).stream()
+        .findFirst()
+        .or(() -> scope.findColumnWithValue(value))
+        .map(ColumnBinding::getFieldName)
+        .orElse(null);
   }
 }

@@ -80,7 +80,8 @@ class JobFileErrorTest {
           ^missing = 1 | source s has no column 'missing'
           k = ^"click" | source s has no column 'click'
           ^k.field = 1 | source s has no column 'k.field'
-          k^[1] = 1 | subscripts are not supported
+          ^k[1] = 1 | a subscript needs an ARRAY
+          LOWER(k)^[1] = 1 | a subscript must follow the name of an ARRAY column
           ^n | expected a value of type BOOLEAN
           k = ^1 | expected a value of type VARCHAR
           n = ^'x' | 'x' is not a 64-bit integer

@@ -44,6 +44,7 @@ class PostgresComparisonTest {
   static void insertRecords() throws Exception {
     try (Statement statement = POSTGRES.getConnection().createStatement()) {
       statement.execute("CREATE TABLE s (id INT, j TEXT, " + COLUMNS + ")");
+      statement.execute(CartGenerator.POSTGRES_TYPES);
       // A failure ends a query, so this evaluates an expression on one record at a time.
       statement.execute(
           """
@@ -220,6 +221,38 @@ class PostgresComparisonTest {
       rowCount += expected.size();
     }
     assertThat(rowCount).isGreaterThan(5 * QUERY_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT l.item, COUNT(*) AS c, SUM(qty * price) AS r, MIN(k) AS m, SUM(qty) / 7 AS q FROM carts CROSS JOIN UNNEST(lines) AS l GROUP BY 1",
+        "SELECT k, item, COUNT(*) AS c, MAX(qty) AS m FROM carts LEFT JOIN UNNEST(lines) l ON TRUE GROUP BY 1, 2",
+        "SELECT tag, COUNT(*) AS c FROM carts, UNNEST(tags) tag WHERE n > 0 AND (tag <> k OR tag IS NULL) GROUP BY 1",
+        "SELECT i, tag, SUM((lines[i]).qty) AS q FROM carts LEFT JOIN LATERAL UNNEST(tags) WITH ORDINALITY AS t(tag, i) ON TRUE GROUP BY 1, 2",
+        "SELECT a.item AS x, b.item AS y, COUNT(*) AS c FROM carts, UNNEST(lines) a, UNNEST(lines) b WHERE a.item < b.item GROUP BY 1, 2",
+        "SELECT w, part, l.i + 1 AS j, SUM(x) AS q FROM carts CROSS JOIN UNNEST(lines) WITH ORDINALITY l(w, x, y, z, i) LEFT JOIN UNNEST(z) part ON TRUE GROUP BY w, part, l.i",
+        "SELECT tags[n] AS t, (lines[1]).parts[n + 1] AS p, COUNT(*) AS c FROM carts GROUP BY 1, 2",
+        "SELECT CARDINALITY(lines) AS c, tags IS NULL AS e, MAX(tags[CARDINALITY(tags)]) AS t FROM carts GROUP BY 1, 2"
+      })
+  void arrayQueriesHaveTheSameRows(String query) throws Exception {
+    LocalView view = new LocalView(CartGenerator.COLUMNS, query.replace("FROM carts", "FROM s"));
+    List<String> carts = new CartGenerator(new Random(SEED)).generateCarts(400);
+    carts.forEach(cart -> assertThat(view.addRecord(cart)).isNull());
+
+    List<String> expected =
+        queryPostgres(
+            "WITH carts AS (SELECT * FROM json_populate_recordset(NULL::cart, ?::json)) SELECT row_to_json(v) FROM ("
+                + query
+                + ") v",
+            carts.toString());
+
+    assertThat(
+            view.takeRows().stream()
+                .map(row -> normalizeRow(row.replaceFirst(",\"version\":\\d+", ""))))
+        .hasSizeGreaterThan(3)
+        .containsExactlyInAnyOrderElementsOf(
+            expected.stream().map(PostgresComparisonTest::normalizeRow).toList());
   }
 
   private static LocalView compileQuery(String query) throws Exception {

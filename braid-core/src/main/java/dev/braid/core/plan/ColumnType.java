@@ -10,5 +10,7 @@ public enum ColumnType {
   TIMESTAMP,
   BOOLEAN,
   /** An exact number, as an integer that is scaled by a power of ten that the plan states. */
-  DECIMAL
+  DECIMAL,
+  /** Only of a {@link SourceColumn}. No key, aggregate or output has this type. */
+  ARRAY
 }

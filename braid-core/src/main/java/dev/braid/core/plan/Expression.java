@@ -29,6 +29,8 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.Extremum.class, name = "extremum"),
   @JsonSubTypes.Type(value = Expression.Call.class, name = "call"),
   @JsonSubTypes.Type(value = Expression.UserCall.class, name = "user_call"),
+  @JsonSubTypes.Type(value = Expression.ArrayElement.class, name = "array_element"),
+  @JsonSubTypes.Type(value = Expression.Ordinal.class, name = "ordinal"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
   @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
 })
@@ -55,6 +57,22 @@ public sealed interface Expression {
 
   /** The value of the source column at {@code index} in {@link SourcePlan#columns}. */
   record ColumnReference(int index) implements Leaf {}
+
+  /**
+   * A value in the element of {@code array} at {@code subscript}, which counts from 1. It is NULL
+   * if there is no such element.
+   *
+   * @param column an index in the array's {@link SourceColumn#elementColumns}
+   */
+  record ArrayElement(Expression array, Expression subscript, int column) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(array, subscript);
+    }
+  }
+
+  /** The current subscript of the join at index {@code level} in {@link ViewPlan#unnests}. */
+  record Ordinal(int level) implements Leaf {}
 
   record TextLiteral(String value) implements Leaf {}
 

@@ -40,6 +40,8 @@ public enum Operation {
   TRIM_WHITESPACE(Group.CONVERSION),
   /** Detects the unit of an epoch number as a TIMESTAMP column does, and returns milliseconds. */
   CONVERT_EPOCH(Group.CONVERSION),
+  /** The number of an array's elements. */
+  CARDINALITY(Group.CONVERSION),
 
   CONCAT(Group.TEXT),
   LOWER(Group.TEXT),

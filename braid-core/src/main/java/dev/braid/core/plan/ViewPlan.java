@@ -1,6 +1,8 @@
 package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.accumulator.Accumulator;
 import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.function.FunctionLibrary;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param window null if the view has no windows
  * @param languageVersion the version of the SQL dialect that compiled the view, and that compiles
  *     its text again in an update or a resumption. It is at most zero before release 0.4.0.
+ * @param unnests from the outermost to the innermost. The view covers each row that they produce.
  */
 public record ViewPlan(
     String name,
@@ -27,7 +30,9 @@ public record ViewPlan(
     List<Aggregate> aggregates,
     List<OutputColumn> outputColumns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<UnnestPlan> unnests) {
   /** The language version of a view that was created under {@link InputRules#V1}. */
   public static final int V1_RULES_LANGUAGE_VERSION = -1;
 
@@ -44,11 +49,34 @@ public record ViewPlan(
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
     outputColumns = List.copyOf(outputColumns);
+    unnests = List.copyOf(unnests);
+  }
+
+  /** Creates a view without UNNEST. */
+  public ViewPlan(
+      String name,
+      RowLayout layout,
+      Expression filter,
+      List<KeyColumn> keyColumns,
+      List<Aggregate> aggregates,
+      List<OutputColumn> outputColumns,
+      @Nullable WindowPlan window,
+      int languageVersion) {
+    this(
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        outputColumns,
+        window,
+        languageVersion,
+        List.of());
   }
 
   public ViewPlan withLanguageVersion(int newVersion) {
     return new ViewPlan(
-        name, layout, filter, keyColumns, aggregates, outputColumns, window, newVersion);
+        name, layout, filter, keyColumns, aggregates, outputColumns, window, newVersion, unnests);
   }
 
   /**
@@ -82,6 +110,7 @@ public record ViewPlan(
   public List<Expression> listRecordExpressions() {
     List<Expression> expressions = new ArrayList<>(List.of(filter));
     expressions.addAll(listKeyInputs());
+    unnests.forEach(unnest -> expressions.add(unnest.array()));
     for (Aggregate aggregate : aggregates) {
       expressions.add(aggregate.filter());
       expressions.addAll(aggregate.listArguments());

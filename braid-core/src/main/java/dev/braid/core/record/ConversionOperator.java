@@ -43,6 +43,8 @@ final class ConversionOperator implements Operator {
         trimWhitespace();
         yield null;
       }
+      // The number of an array's value is its length.
+      case CARDINALITY -> null;
       case CONVERT_EPOCH -> convertEpoch();
       case PARSE_BOOLEAN_PREFIX -> {
         result.setBoolean(isSourcePrefixOfAny(TRUE_WORDS));

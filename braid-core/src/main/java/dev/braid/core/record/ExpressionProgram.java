@@ -11,8 +11,10 @@ import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +24,20 @@ import org.jspecify.annotations.Nullable;
  * also across views. Inputs and literals need no step.
  */
 final class ExpressionProgram {
+  /** The program that evaluates the expressions that do not depend on {@code ordinal}. */
+  private record Enclosure(ExpressionProgram program, Expression ordinal) {}
+
   private final Map<Expression, Node> nodes = new HashMap<>();
   private final List<Node> failedNodes = new ArrayList<>();
   private final List<Value> computedValues = new ArrayList<>();
   private final List<TextOperator> textOperators = new ArrayList<>();
   private final List<EpochReader> epochReaders = new ArrayList<>();
+
+  /** By an array and a subscript. */
+  private final Map<List<Expression>, ElementDecoder> elementDecoders = new LinkedHashMap<>();
+
+  private final List<ExpressionProgram> innerPrograms = new ArrayList<>(0);
+  private final @Nullable Enclosure enclosure;
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -41,6 +52,14 @@ final class ExpressionProgram {
    * @param rules determine which spellings of a time a CAST accepts
    */
   ExpressionProgram(Function<Expression, @Nullable Value> inputFinder, InputRules rules) {
+    this(inputFinder, rules, null);
+  }
+
+  private ExpressionProgram(
+      Function<Expression, @Nullable Value> inputFinder,
+      InputRules rules,
+      @Nullable Enclosure enclosure) {
+    this.enclosure = enclosure;
     this.inputFinder = inputFinder;
     this.rules = rules;
   }
@@ -55,8 +74,22 @@ final class ExpressionProgram {
         decoder.getRules());
   }
 
+  /** Returns a program that runs after this one, once for each {@code subscript} of an UNNEST. */
+  ExpressionProgram addInnerProgram(Expression.Ordinal ordinal, Value subscript) {
+    ExpressionProgram inner =
+        new ExpressionProgram(
+            expression -> expression.equals(ordinal) ? subscript : null,
+            rules,
+            new Enclosure(this, ordinal));
+    innerPrograms.add(inner);
+    return inner;
+  }
+
   /** Returns the node in which {@link #evaluateExpressions} leaves the expression's value. */
   Node addExpression(Expression expression) {
+    if (enclosure != null && !Expression.containsPart(expression, enclosure.ordinal::equals)) {
+      return enclosure.program.addExpression(expression);
+    }
     Node node = nodes.get(expression);
     if (node == null) {
       node = compileExpression(expression);
@@ -93,11 +126,19 @@ final class ExpressionProgram {
       check.addCounts(
           "CAST to TIMESTAMP number %s of %s".formatted(index + 1, scope), epochReaders.get(index));
     }
+    elementDecoders.values().forEach(decoder -> decoder.getColumns().collectEpochCounts(check));
+    for (int index = 0; index < innerPrograms.size(); index++) {
+      innerPrograms
+          .get(index)
+          .collectEpochCounts("UNNEST number %s of %s".formatted(index + 1, scope), check);
+    }
   }
 
   void clearComputedValues() {
     computedValues.forEach(Value::clearValue);
     textOperators.forEach(TextOperator::releaseBuffer);
+    elementDecoders.values().forEach(decoder -> decoder.getColumns().clearValues());
+    innerPrograms.forEach(ExpressionProgram::clearComputedValues);
   }
 
   /** Returns the operands that get a node. The literals of an IN list stay in the shared plan. */
@@ -116,6 +157,9 @@ final class ExpressionProgram {
     }
     Node[] operands =
         listCompiledOperands(expression).stream().map(this::addExpression).toArray(Node[]::new);
+    if (expression instanceof Expression.ArrayElement element) {
+      return compileElement(element, operands);
+    }
     Node node = new Node(expression, new Value(), operands);
     if (expression instanceof Expression.TextLiteral text) {
       node.value.setText(text.value());
@@ -124,8 +168,33 @@ final class ExpressionProgram {
     } else if (!(expression instanceof Expression.NullLiteral)) {
       Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
       computedValues.add(node.value);
-      steps = ObjectArrays.grow(steps, stepCount + 1);
-      steps[stepCount++] = compileStep(expression, values, node);
+      addStep(compileStep(expression, values, node));
+    }
+    return node;
+  }
+
+  private void addStep(Runnable step) {
+    steps = ObjectArrays.grow(steps, stepCount + 1);
+    steps[stepCount++] = step;
+  }
+
+  /** All columns of one element share the step that decodes it. */
+  private Node compileElement(Expression.ArrayElement element, Node[] operands) {
+    JsonArray array = Objects.requireNonNull(operands[0].value.array);
+    Value subscript = operands[1].value;
+    boolean hasStep = elementDecoders.containsKey(element.listOperands());
+    ElementDecoder decoder =
+        elementDecoders.computeIfAbsent(element.listOperands(), unused -> array.createDecoder());
+    Node node = new Node(element, decoder.getColumns().getColumnValue(element.column()), operands);
+    if (!hasStep) {
+      addStep(
+          () -> {
+            // An array with an invalid element is NULL, so this returns no reason.
+            array.decodeElement(subscript.isNull ? 0 : subscript.number, decoder);
+            if (decoder.getColumns().hasInvalidValue()) {
+              failedNodes.add(node);
+            }
+          });
     }
     return node;
   }

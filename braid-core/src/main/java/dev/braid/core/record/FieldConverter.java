@@ -42,7 +42,11 @@ final class FieldConverter {
           ? null
           : describeFailure(field, "is NOT NULL, but its field is " + actual.getDescription());
     }
-    if (!isConvertible(actual, expected)) {
+    JsonArray array = field.value.array;
+    if (array != null && (actual == JsonType.ARRAY || actual == JsonType.CONNECT_ARRAY)) {
+      return array.indexElements();
+    }
+    if (array != null || !isConvertible(actual, expected)) {
       return describeFailure(field, "is " + expected + ", but got " + actual.getDescription());
     }
     if (expected == ColumnType.BIGINT) {

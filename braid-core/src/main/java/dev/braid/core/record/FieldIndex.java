@@ -114,6 +114,10 @@ final class FieldIndex {
     return null;
   }
 
+  Field getFirstField() {
+    return fields[0];
+  }
+
   MemberPrediction getFirstMember() {
     return firstMember;
   }

@@ -1,6 +1,7 @@
 package dev.braid.core.record;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ final class JsonCursor {
     this(bytes, start, end, new JsonStrings());
   }
 
-  private JsonCursor(byte[] bytes, int start, int end, JsonStrings strings) {
+  JsonCursor(byte[] bytes, int start, int end, JsonStrings strings) {
     this.bytes = bytes;
     this.end = end;
     this.strings = strings;
@@ -65,6 +66,10 @@ final class JsonCursor {
     return bytes[valueStart] == '"'
         ? readString(valueStart)
         : new String(bytes, valueStart, valueEnd - valueStart, StandardCharsets.UTF_8);
+  }
+
+  byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, valueStart, valueEnd);
   }
 
   /** Returns a cursor over the entries of the current value. */

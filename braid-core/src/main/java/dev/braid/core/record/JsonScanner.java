@@ -47,6 +47,16 @@ final class JsonScanner {
     return scanRange(bytes, offset, offset, end, 2);
   }
 
+  /**
+   * Stores the value in {@code [start, end)}, which is valid JSON, in the field {@code element}.
+   */
+  void scanElement(byte[] bytes, int start, int end, Field element) {
+    this.end = end;
+    strings.clear();
+    topLevelFields.markMissing();
+    scanValue(bytes, start, 1, element);
+  }
+
   private @Nullable String scanRange(
       byte[] bytes, int recordStart, int offset, int end, int depth) {
     this.recordStart = recordStart;

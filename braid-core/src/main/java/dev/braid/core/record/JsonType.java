@@ -10,6 +10,8 @@ enum JsonType {
   STRING("a string"),
   MALFORMED_STRING("a string with an unpaired surrogate"),
   ARRAY("an array"),
+  /** An array whose elements a Kafka Connect schema describes. */
+  CONNECT_ARRAY("an array"),
   OBJECT("an object"),
   /** A {@link LogicalType} has set the number of the field's value to epoch milliseconds. */
   LOGICAL_TIMESTAMP("a timestamp"),

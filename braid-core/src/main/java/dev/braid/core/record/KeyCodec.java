@@ -188,6 +188,7 @@ public final class KeyCodec {
           case VARCHAR ->
               !hasSurrogate(text) || StandardCharsets.UTF_8.newEncoder().canEncode(text);
           case BIGINT -> JsonText.parseInteger(value);
+          case ARRAY -> false;
           case DECIMAL -> DecimalText.parseExact(value, column.scale());
           case TIMESTAMP -> JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value);
           case BOOLEAN -> {

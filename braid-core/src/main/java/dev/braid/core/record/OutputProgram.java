@@ -72,6 +72,7 @@ final class OutputProgram {
     // A literal needs no key, even if it is one, and must have its value from the start.
     if (expression instanceof Expression.Leaf
         && !(expression instanceof Expression.ColumnReference)
+        && !(expression instanceof Expression.Ordinal)
         && !(expression instanceof Expression.WindowStart)) {
       return null;
     }

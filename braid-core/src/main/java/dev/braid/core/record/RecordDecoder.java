@@ -10,7 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes JSON records into one reusable {@link Value} for each source column. */
+/**
+ * Decodes JSON records, or the elements of an array, into one reusable {@link Value} for each
+ * column.
+ */
 final class RecordDecoder {
   private final InputRules rules;
   private final boolean rejectsPerView;
@@ -31,15 +34,26 @@ final class RecordDecoder {
   private boolean isUnmatched;
 
   RecordDecoder(JobPlan plan, InputRules offsetRules) {
-    rules = plan.selectRules(offsetRules);
+    this(plan, plan.selectRules(offsetRules), plan.source().columns());
+  }
+
+  private RecordDecoder(JobPlan plan, InputRules rules, List<SourceColumn> columns) {
+    this.rules = rules;
     SourcePlan source = plan.source();
     boolean isLenient = rules != InputRules.V1 && !source.strictTypes();
     rejectsPerView = isLenient;
-    fields = source.columns().stream().map(Field::new).toArray(Field[]::new);
+    fields = columns.stream().map(Field::new).toArray(Field[]::new);
     topLevelFields = new FieldIndex(List.of(fields), 0, isLenient);
-    hasNestedFields = source.columns().stream().anyMatch(column -> !column.path().isEmpty());
-    hasRequiredColumn = !source.columns().stream().allMatch(SourceColumn::nullable);
+    hasNestedFields = columns.stream().anyMatch(column -> !column.path().isEmpty());
+    hasRequiredColumn = !columns.stream().allMatch(SourceColumn::nullable);
     for (Field field : fields) {
+      if (field.column.type() == ColumnType.ARRAY) {
+        field.value.array =
+            new JsonArray(
+                field,
+                source.strictTypes(),
+                () -> new RecordDecoder(plan, rules, field.column.elementColumns()));
+      }
       // Otherwise a rejection for all views would depend on whether some view reads the column.
       if (rules.isAtLeast(InputRules.V4)
           && field.column.type() == ColumnType.TIMESTAMP
@@ -96,11 +110,32 @@ final class RecordDecoder {
     }
     String reason = scanRecord(bytes, offset, length);
     if (reason == null) {
-      Field parent = hasNestedFields ? topLevelFields.findMistypedParent() : null;
-      reason = parent == null ? convertFields() : convertFieldsBesideMistypedParent(parent);
+      reason = convertScannedFields();
     }
     isUnmatched = reason == null && !hasRequiredColumn && !topLevelFields.hasPresentField();
     return reason;
+  }
+
+  /** Returns the field of the element itself, in the decoder of an array's elements. */
+  Field getElementField() {
+    return topLevelFields.getFirstField();
+  }
+
+  /** Like {@link #decodeRecord}, for the valid JSON of an element in {@code [start, end)}. */
+  @Nullable String decodeElement(byte[] bytes, int start, int end, ConnectSchema schema) {
+    if (hasInvalidValue) {
+      clearFailures();
+    }
+    scanner.scanElement(bytes, start, end, getElementField());
+    schema.convertValues();
+    return convertScannedFields();
+  }
+
+  void setAllNull() {
+    clearFailures();
+    for (Field field : fields) {
+      field.value.isNull = true;
+    }
   }
 
   void collectEpochCounts(EpochUnitCheck check) {
@@ -112,8 +147,16 @@ final class RecordDecoder {
   void clearValues() {
     for (Field field : fields) {
       field.value.clearValue();
+      if (field.value.array != null) {
+        field.value.array.clearValues();
+      }
     }
     scanner.releaseBuffer();
+  }
+
+  private @Nullable String convertScannedFields() {
+    Field parent = hasNestedFields ? topLevelFields.findMistypedParent() : null;
+    return parent == null ? convertFields() : convertFieldsBesideMistypedParent(parent);
   }
 
   private @Nullable String convertFields() {

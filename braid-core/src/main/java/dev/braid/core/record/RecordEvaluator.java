@@ -11,19 +11,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a JSON record into at most one delta for each view. The result depends only on the plan,
- * the rules and the record's bytes (R1). An instance is not thread-safe.
+ * Turns a JSON record into the deltas of each view. The result depends only on the plan, the rules
+ * and the record's bytes (R1). An instance is not thread-safe.
  */
 public final class RecordEvaluator {
   private final RecordDecoder decoder;
   private final ExpressionProgram program;
   private final ViewEvaluator[] views;
 
-  /** The {@link #views}, followed by the plan's checked views. */
+  /** The {@link #views}, followed by the plan's checked views. Views with UNNEST have no entry. */
   private final ViewEvaluator[] evaluatedViews;
 
   private final DeltaEvaluator[] deltaEvaluators;
   private final FailureCheck[] failureChecks;
+  private final UnnestedViews unnestedViews;
+  private final boolean hasUnnest;
 
   /** A job has at most 64 views, so a set of views is one word. */
   private final long allViews;
@@ -40,17 +42,22 @@ public final class RecordEvaluator {
     List<ViewPlan> plans =
         Stream.concat(plan.views().stream(), plan.checkedViews().stream()).toList();
     evaluatedViews = new ViewEvaluator[plans.size()];
+    failureChecks = new FailureCheck[plans.size()];
     for (int index = 0; index < plans.size(); index++) {
       ViewPlan view = plans.get(index);
+      if (!view.unnests().isEmpty()) {
+        continue;
+      }
       DeltaEvaluator delta =
           deltasByAggregates.computeIfAbsent(
               view.aggregates(), unused -> new DeltaEvaluator(view, program));
       evaluatedViews[index] = new ViewEvaluator(index, view, program, delta);
+      failureChecks[index] = new FailureCheck(view, program);
     }
     System.arraycopy(evaluatedViews, 0, views, 0, views.length);
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
-    failureChecks =
-        plans.stream().map(view -> new FailureCheck(view, program)).toArray(FailureCheck[]::new);
+    unnestedViews = new UnnestedViews(plans, program);
+    hasUnnest = !unnestedViews.isEmpty();
   }
 
   /**
@@ -67,12 +74,13 @@ public final class RecordEvaluator {
       rejectingViews = allViews;
       return reason;
     }
-    if (program.evaluateExpressions() || decoder.hasInvalidValue()) {
-      return evaluateAfterFailure(deltas);
+    boolean hasFailure = program.evaluateExpressions() || decoder.hasInvalidValue();
+    if (hasFailure || hasUnnest) {
+      return evaluateViewsSeparately(hasFailure, deltas);
     }
     for (ViewEvaluator view : evaluatedViews) {
       if (view.prepareKey() != null) {
-        return evaluateAfterFailure(deltas);
+        return evaluateViewsSeparately(false, deltas);
       }
     }
     rejectingViews = 0;
@@ -105,6 +113,7 @@ public final class RecordEvaluator {
   public void releaseRecords() {
     decoder.clearValues();
     program.clearComputedValues();
+    unnestedViews.releaseArrays();
   }
 
   /** Adds the epoch numbers of all records so far. {@code scope} names the plan in a message. */
@@ -118,19 +127,23 @@ public final class RecordEvaluator {
     return decoder.hasField(column);
   }
 
-  /** Finds the views that a failure concerns. It is separate so that other records pay nothing. */
-  private @Nullable String evaluateAfterFailure(DeltaConsumer deltas) {
+  /**
+   * Expands arrays, and finds the views that a failure concerns. Other records pay nothing for it.
+   */
+  private @Nullable String evaluateViewsSeparately(boolean hasFailure, DeltaConsumer deltas) {
+    unnestedViews.expandRecord(hasFailure);
     String reason = null;
     rejectingViews = 0;
     for (int index = 0; index < evaluatedViews.length; index++) {
-      String failure = failureChecks[index].findFailure();
+      String failure = findFailure(index, hasFailure);
       if (failure != null) {
         rejectingViews |= 1L << index;
         reason = reason != null ? reason : failure;
       }
     }
     for (int index = 0; index < evaluatedViews.length; index++) {
-      String failure = isRejecting(index) ? null : evaluatedViews[index].prepareKey();
+      boolean needsKey = !isRejecting(index) && unnestedViews.findView(index) == null;
+      String failure = !needsKey ? null : evaluatedViews[index].prepareKey();
       if (failure != null) {
         rejectingViews |= 1L << index;
         reason = reason != null ? reason : failure;
@@ -143,10 +156,27 @@ public final class RecordEvaluator {
     evaluateDeltas();
     for (int index = 0; index < views.length; index++) {
       if (!isRejecting(index)) {
-        views[index].emitDelta(deltas);
+        emitDeltas(index, deltas);
       }
     }
     return reason;
+  }
+
+  private @Nullable String findFailure(int view, boolean hasFailure) {
+    UnnestedView unnested = unnestedViews.findView(view);
+    if (unnested != null) {
+      return unnested.getRejection();
+    }
+    return hasFailure ? failureChecks[view].findFailure() : null;
+  }
+
+  private void emitDeltas(int view, DeltaConsumer deltas) {
+    UnnestedView unnested = unnestedViews.findView(view);
+    if (unnested != null) {
+      unnested.emitDeltas(deltas);
+    } else {
+      views[view].emitDelta(deltas);
+    }
   }
 
   private boolean isRejecting(int view) {

@@ -16,5 +16,11 @@ public final class RecordLimits {
   /** The limit on the text that MIN, MAX or LATEST keeps in a row. */
   public static final int MAX_STORED_TEXT_BYTES = 16 << 10;
 
+  /** The limit on the elements of a declared array, and on the rows of one UNNEST in a record. */
+  public static final int MAX_ARRAY_LENGTH = 10_000;
+
+  /** The limit on one record's deltas for one view. They share a frame, which must fit a packet. */
+  public static final int MAX_DELTA_BYTES = 1 << 20;
+
   private RecordLimits() {}
 }

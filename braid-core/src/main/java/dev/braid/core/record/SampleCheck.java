@@ -85,9 +85,13 @@ public final class SampleCheck {
 
   private static boolean detectsTimeUnit(Expression expression, SourcePlan source) {
     return expression instanceof Expression.ColumnReference column
-        ? source.timestampUnit() == null
-            && source.columns().get(column.index()).type() == ColumnType.TIMESTAMP
+        ? source.timestampUnit() == null && containsTimestamp(source.columns().get(column.index()))
         : expression instanceof Expression.Call call && call.operation() == Operation.CONVERT_EPOCH;
+  }
+
+  private static boolean containsTimestamp(SourceColumn column) {
+    return column.type() == ColumnType.TIMESTAMP
+        || column.elementColumns().stream().anyMatch(SampleCheck::containsTimestamp);
   }
 
   /** Returns the reason to refuse the plan, if the sample shows that it would misread times. */

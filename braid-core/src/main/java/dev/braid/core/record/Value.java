@@ -26,6 +26,9 @@ final class Value {
   /** Why the column or the operation that sets this holder has no value in the current record. */
   @Nullable String failure;
 
+  /** The elements of an ARRAY column, whose text is its JSON and whose number is its length. */
+  @Nullable JsonArray array;
+
   boolean isTrue() {
     return !isNull && number != 0;
   }

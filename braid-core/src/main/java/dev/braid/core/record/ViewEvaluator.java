@@ -66,8 +66,24 @@ final class ViewEvaluator {
           delta,
           blobs);
       if (windows != null) {
-        windows.emitEarlierWindows(viewIndex, encodedKey, deltas);
+        windows.emitEarlierWindows(viewIndex, encodedKey, delta, blobs, deltas);
       }
+    }
+  }
+
+  /** Emits a buffered delta, which is that of the latest window if the view has windows. */
+  void emitBufferedDelta(
+      byte[] key,
+      int offset,
+      int length,
+      long[] words,
+      byte[][] bufferedBlobs,
+      DeltaConsumer deltas) {
+    deltas.acceptDelta(viewIndex, key, offset, length, words, bufferedBlobs);
+    if (windows != null) {
+      encodedKey.clear();
+      encodedKey.writeBytes(key, offset, length);
+      windows.emitEarlierWindows(viewIndex, encodedKey, words, bufferedBlobs, deltas);
     }
   }
 }

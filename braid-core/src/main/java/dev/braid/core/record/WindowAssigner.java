@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the windows of one view that contain the current record. */
 final class WindowAssigner {
-  /** The deltas of one record share a frame, which must fit a packet. */
-  private static final int MAX_BYTES_PER_RECORD = 1 << 20;
 
   /** The value of the last key column: the start of the record's latest window. */
   final Value latestStart = new Value();
@@ -48,22 +46,22 @@ final class WindowAssigner {
     for (byte[] blob : evaluator.getBlobs()) {
       sizeBytes += blob == null ? 0 : blob.length;
     }
-    return sizeBytes * windowCount <= MAX_BYTES_PER_RECORD
+    return sizeBytes * windowCount <= RecordLimits.MAX_DELTA_BYTES
         ? null
         : reasonPrefix
             + "the key and values of %s windows exceed the limit of %s bytes"
-                .formatted(windowCount, MAX_BYTES_PER_RECORD);
+                .formatted(windowCount, RecordLimits.MAX_DELTA_BYTES);
   }
 
   /** Emits the delta for each window before the latest, whose encoded {@code key} it overwrites. */
-  void emitEarlierWindows(int view, ByteWriter key, DeltaConsumer deltas) {
+  void emitEarlierWindows(
+      int view, ByteWriter key, long[] delta, byte[][] blobs, DeltaConsumer deltas) {
     if (windowCount == 1 || deltas.usesPanes(view)) {
       return;
     }
     for (int index = 1; index < windowCount; index++) {
       WindowKey.replaceStart(key, latestStart.number - index * plan.slideMillis());
-      deltas.acceptDelta(
-          view, key.getArray(), 0, key.size(), evaluator.getDelta(), evaluator.getBlobs());
+      deltas.acceptDelta(view, key.getArray(), 0, key.size(), delta, blobs);
     }
   }
 }

@@ -12,6 +12,9 @@ import java.util.Arrays;
  */
 public final class HotKeyDetector {
 
+  /** It decides routing, so it is part of the stored format. */
+  private static final int UNNESTED_CANDIDATE_COUNT = 8192;
+
   private final HotKeyThreshold threshold;
   private final HotKeyPolicy policy;
   private final long startOffset;
@@ -66,6 +69,14 @@ public final class HotKeyDetector {
       samples[view].setLimit(
           threshold.computeCandidateCount(sampledOffsetCount, windowCount, rules));
     }
+  }
+
+  /**
+   * Declares that a record can add any number of keys to the sample of {@code view}. Only the keys
+   * of its first deltas can then become hot.
+   */
+  public void limitUnnestedSample(int view) {
+    samples[view].setLimit(UNNESTED_CANDIDATE_COUNT);
   }
 
   /** Records the key of an event whose offset is sampled. */

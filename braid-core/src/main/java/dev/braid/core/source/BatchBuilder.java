@@ -186,7 +186,7 @@ final class BatchBuilder implements DeltaConsumer {
     }
     isInGap = gaps.skipUncounted(position) > position;
     stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
-    limitHoppingSamples(block, blockRules);
+    limitSamples(block, blockRules);
     int endIndex = records.findIndex(stopOffset);
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
     evaluator.releaseRecords();
@@ -200,10 +200,12 @@ final class BatchBuilder implements DeltaConsumer {
     }
   }
 
-  private void limitHoppingSamples(long block, InputRules blockRules) {
+  private void limitSamples(long block, InputRules blockRules) {
     for (int view = 0; view < combiners.length; view++) {
       WindowPlan window = plan.views().get(view).window();
-      if (window != null && window.countWindowsPerEvent() > 1 && !usesPanes(view)) {
+      if (!plan.views().get(view).unnests().isEmpty()) {
+        observer.limitUnnestedSample(view);
+      } else if (window != null && window.countWindowsPerEvent() > 1 && !usesPanes(view)) {
         observer.limitSample(view, window.countWindowsPerEvent(), block, blockRules);
       }
     }

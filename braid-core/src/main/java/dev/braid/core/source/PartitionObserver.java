@@ -91,6 +91,11 @@ final class PartitionObserver {
     detector.limitSample(view, windowCount, block, rules);
   }
 
+  /** See {@link HotKeyDetector#limitUnnestedSample}. */
+  void limitUnnestedSample(int view) {
+    detector.limitUnnestedSample(view);
+  }
+
   void observeSample(int view, DeltaGroup group, HotSet hotSet) {
     boolean lacksHotKeys = blockHotKeys.size() < hotSet.countKeys();
     for (int sample = 0; sample < group.sampleCount; sample++) {

@@ -1,0 +1,50 @@
+package dev.braid.core.record;
+
+import dev.braid.core.plan.UnnestPlan;
+import dev.braid.core.plan.ViewPlan;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The views of one plan that have an UNNEST, by their index in the plan. */
+final class UnnestedViews {
+  private final Map<List<UnnestPlan>, UnnestLoop> loops = new LinkedHashMap<>();
+  private final @Nullable UnnestedView[] views;
+
+  UnnestedViews(List<ViewPlan> plans, ExpressionProgram recordProgram) {
+    views = new UnnestedView[plans.size()];
+    for (int index = 0; index < views.length; index++) {
+      ViewPlan plan = plans.get(index);
+      if (!plan.unnests().isEmpty()) {
+        views[index] =
+            loops
+                .computeIfAbsent(plan.unnests(), unnests -> new UnnestLoop(unnests, recordProgram))
+                .addView(index, plan);
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return loops.isEmpty();
+  }
+
+  /** Returns null if the view at {@code index} has no UNNEST. */
+  @Nullable UnnestedView findView(int index) {
+    return views[index];
+  }
+
+  void expandRecord(boolean hasFailure) {
+    for (UnnestLoop loop : loops.values()) {
+      loop.expandRecord(hasFailure);
+    }
+  }
+
+  void releaseArrays() {
+    for (UnnestedView view : views) {
+      if (view != null) {
+        view.releaseArrays();
+      }
+    }
+  }
+}
