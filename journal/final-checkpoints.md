@@ -34,13 +34,11 @@ A source that restarts during the phase reads up to Kafka's end offset, or to it
 
 ## Stopping a cluster
 
-A stored phase does not suit a whole cluster, since the jobs must run again when the nodes start. A coordinator therefore keeps the shutdown in memory
-(`ShutdownTracker`), and sends a notice with each grant. It does so while its own exit would end the majority, or while an exiting worker's tasks have no
-other worker. It judges the reports as it does for a cancellation (`JobStop`), and tells the workers and its peers the outcome. A worker that knows
-the outcome starts no new epoch, since that could publish more.
+A coordinator stops all jobs while its own exit would end the majority, or while an exiting worker's tasks have no other worker. It evaluates the reports as it does
+for a cancellation (`JobStop`).
 
-Tasks continue, in the same epochs, once a lease is granted 2 s after the last notice. So every report names the request that it answers, and a
-coordinator chooses an id above all that it has seen.
+The first design stored nothing, since the jobs must run again when the nodes start. Coordinators sent a notice with each grant, and tasks continued once a lease was granted
+2 s after the last notice. [A stored record](stop-record.md) has replaced that.
 
 ## Cost
 

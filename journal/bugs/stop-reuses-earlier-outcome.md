@@ -15,3 +15,8 @@ any task is placed on a later session.
 **Test:** `ShutdownScheduleTest.shutdownDuringARestoreDoesNotReuseTheOutcomeOfTheWorkersExit`.
 
 **Cost:** Such a stop waits for the restores and for new final checkpoints.
+
+## Second fix
+
+A delayed notice of a peer could still cover a later resumption, and topics with expiring windows were not checked again. The [stop record](../stop-record.md) replaces the outcome in memory.
+`ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows` failed before it.

@@ -14,7 +14,6 @@ import dev.braid.cli.job.TasksCommand;
 import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.node.CaCertificateCommand;
 import dev.braid.cli.node.CoordinatorCommand;
-import dev.braid.cli.node.StartupExitHook;
 import dev.braid.cli.node.WorkerCommand;
 import dev.braid.cli.output.TerminalText;
 import dev.braid.cli.run.RunCommand;
@@ -67,12 +66,7 @@ public final class Braid {
   private Braid() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && arguments[0].equals("coordinator")) {
-      StartupExitHook.installHook();
-    }
-    int exitCode = executeCommand(createCommand(arguments), arguments);
-    StartupExitHook.removeHook();
-    System.exit(exitCode);
+    System.exit(executeCommand(createCommand(arguments), arguments));
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.DeletionChecker;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.StopRecord;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.WorkerProcess;
@@ -120,6 +121,52 @@ class ShutdownScheduleTest {
   }
 
   @Test
+  void outcomeAndFinalOffsetsOutlastAllNodes() {
+    stopWorkers(job);
+    crashCoordinators();
+    simulation.getCluster().listCoordinatorMachines().forEach(simulation.getCluster()::startNode);
+    simulation.runFor(10 * SECOND);
+
+    CoordinatorProcess restarted = simulation.getCluster().listCoordinators().get(0);
+    AtomicReference<StopRecord> stop = new AtomicReference<>();
+    restarted.callCoordinator(
+        coordinator ->
+            stop.set(
+                coordinator
+                    .getClusterState()
+                    .findJob(simulation.getTopology().id())
+                    .getDefinition()
+                    .stop()));
+
+    assertThat(runShutdown(restarted)).isEqualTo(StopOutcome.COMPLETE);
+    assertThat(stop.get().finalOffsets())
+        .isEqualTo(
+            simulation.getKafka().getInputLogs().stream().map(log -> log.getEndOffset()).toList());
+  }
+
+  @Test
+  void tasksDoNotContinueWhileTheOutcomeIsStored() {
+    assertThat(runShutdown(coordinators.get(1))).isEqualTo(StopOutcome.COMPLETE);
+    long finalOffset = job.getInputLog().getEndOffset();
+    job.faults.disturbStore("store outage", ServiceFault.ofOutage(request -> true), 10 * SECOND);
+
+    job.runWithLoad(9 * SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(finalOffset);
+    job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, COMPLETE", "60, INCOMPLETE_CHECKPOINTS"})
+  void shutdownWaitsThirtySecondsForTheStore(int outageSeconds, StopOutcome expectedOutcome) {
+    job.faults.disturbStore(
+        "store outage", ServiceFault.ofOutage(request -> true), outageSeconds * SECOND);
+    exitTimeoutNanos = 35 * SECOND;
+
+    assertThat(runShutdown(coordinators.get(0))).isEqualTo(expectedOutcome);
+  }
+
+  @Test
   void workersRememberTheOutcomeAfterTheCoordinatorsHaveExited() {
     runShutdown(coordinators.get(1));
     simulation.runFor(500 * MILLISECOND);
@@ -199,7 +246,7 @@ class ShutdownScheduleTest {
     cancelJob(CancelMode.FORCE);
     var notices =
         job.holdControlMessages(
-            ControlMessage.ShutdownNotice.class,
+            ControlMessage.StoredChange.class,
             simulation.getCluster().listCoordinatorMachines().get(1));
     runExits(workers);
     workers.forEach(worker -> job.faults.crashNode(worker.getMachine(), false));
@@ -215,14 +262,15 @@ class ShutdownScheduleTest {
 
     StopOutcome outcome = runShutdown(coordinators.get(1));
 
-    expectFailure(
-        "A coordinator's stop reuses the outcome of the last worker's stop",
-        "but was: COMPLETE",
-        () -> assertThat(outcome).isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS));
+    assertThat(outcome).isEqualTo(StopOutcome.INCOMPLETE_CHECKPOINTS);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false, COMPLETE", "0, true, UNDELIVERED_ROWS", "1, true, UNDELIVERED_ROWS"})
+  @CsvSource({
+    "0, false, COMPLETE",
+    "0, true, INCOMPLETE_CHECKPOINTS",
+    "1, true, INCOMPLETE_CHECKPOINTS"
+  })
   void shutdownReportsASinkThatWasAddedAfterTheWorkersExit(
       int coordinatorIndex, boolean addsSink, StopOutcome expectedOutcome) {
     ScriptedJob plainJob = new ScriptedJob(options -> options.startsWithoutSink = true);
@@ -291,10 +339,7 @@ class ShutdownScheduleTest {
 
     StopOutcome outcome = runShutdown(windowedJob, process);
 
-    expectFailure(
-        "A coordinator's stop reuses the outcome of the last worker's stop",
-        "but was: COMPLETE",
-        () -> assertThat(outcome).isEqualTo(StopOutcome.UNDELIVERED_ROWS));
+    assertThat(outcome).isEqualTo(StopOutcome.UNDELIVERED_ROWS);
   }
 
   @ParameterizedTest

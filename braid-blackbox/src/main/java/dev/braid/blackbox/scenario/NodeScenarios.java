@@ -22,7 +22,6 @@ final class NodeScenarios {
   private static final long LEASE_EXPIRY_MILLIS = 3000;
 
   private static final long COORDINATOR_REJOIN_MILLIS = 5000;
-  private static final int SIGTERM_EXIT_CODE = 143;
 
   /** Over twice P3's limit, so a task that waits for the failed one violates it. */
   private static final long SHORT_OUTAGE_MILLIS = 5000;
@@ -164,7 +163,7 @@ final class NodeScenarios {
       int exitCode = injector.terminateAndRestartNode(worker, TIMEOUT).orElse(-1);
       injector.waitForRecovery();
       run.checkFigure(
-          exitCode == SIGTERM_EXIT_CODE,
+          exitCode == 0,
           "%s exited with code %d, and was ready %d ms after SIGTERM"
               .formatted(worker, exitCode, RecorderClock.getMillis() - startMillis));
     }

@@ -119,20 +119,20 @@ abstract class NodeCommand implements Callable<Integer> {
       throw new CommandException("cannot start " + id + ": " + e.getMessage(), e);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "node-shutdown"));
-    StartupExitHook.removeHook();
     node.awaitClose();
     return ExitCode.OK;
   }
 
-  /** Runs on SIGTERM and SIGINT. */
+  /**
+   * Runs on SIGTERM and SIGINT. A JVM that ends before this hook is added exits with 143 or 130.
+   */
   private void stopNode(Node node) {
     Optional<StopOutcome> outcome = node.prepareExit(getExitTimeout());
     outcome.ifPresent(this::writeOutcome);
     node.close();
-    if (outcome.isPresent() && outcome.get() != StopOutcome.COMPLETE) {
-      // In a shutdown hook, nothing else can replace the signal's exit code.
-      Runtime.getRuntime().halt(ExitCode.SOFTWARE);
-    }
+    boolean isComplete = outcome.orElse(StopOutcome.COMPLETE) == StopOutcome.COMPLETE;
+    // In a shutdown hook, nothing else can replace the signal's exit code.
+    Runtime.getRuntime().halt(isComplete ? ExitCode.OK : ExitCode.SOFTWARE);
   }
 
   private void writeOutcome(StopOutcome outcome) {

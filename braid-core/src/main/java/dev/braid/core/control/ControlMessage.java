@@ -106,14 +106,6 @@ public sealed interface ControlMessage {
   /** A worker is about to exit. It repeats this with each heartbeat. */
   record ExitRequest(int session) implements ControlMessage {}
 
-  /**
-   * A coordinator tells a worker, with each grant, that the whole cluster is stopping. The other
-   * coordinators get the outcome too.
-   *
-   * @param requestId is above that of every task report that the sender had when the shutdown began
-   */
-  record ShutdownNotice(long requestId, StopOutcome outcome) implements ControlMessage {}
-
   /** A coordinator tells the others that it starts to store a change that only it can plan. */
   record WriteNotice() implements ControlMessage {}
 

@@ -17,7 +17,6 @@ import dev.braid.core.control.ControlMessage.RelayedReports;
 import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
 import dev.braid.core.control.ControlMessage.SessionEnded;
-import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateCopy;
 import dev.braid.core.control.ControlMessage.StateCopyRequest;
 import dev.braid.core.control.ControlMessage.StateRequest;
@@ -152,15 +151,6 @@ public final class MessageCodec {
               ExitRequest.class,
               (writer, request) -> writer.writeVarLong(request.session()),
               reader -> new ExitRequest(reader.readVarInt())),
-          new Format<>(
-              ShutdownNotice.class,
-              (writer, notice) -> {
-                writer.writeVarLong(notice.requestId());
-                FieldCodec.writeEnum(writer, notice.outcome());
-              },
-              reader ->
-                  new ShutdownNotice(
-                      reader.readVarLong(), FieldCodec.readEnum(reader, StopOutcome.class))),
           new Format<>(CrashReport.class, MessageCodec::writeCrash, MessageCodec::readCrash),
           new Format<>(PeerStatus.class, MessageCodec::writeStatus, MessageCodec::readStatus),
           new Format<>(

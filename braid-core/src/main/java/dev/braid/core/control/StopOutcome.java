@@ -2,6 +2,8 @@ package dev.braid.core.control;
 
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StopRecord;
+import java.util.Comparator;
 
 /** The result of the stop of a job or of the cluster. The order is from worst to best. */
 public enum StopOutcome {
@@ -12,21 +14,24 @@ public enum StopOutcome {
   UNDELIVERED_ROWS,
   COMPLETE;
 
-  /** Returns the stored outcome of a cancelled job, or {@link #COMPLETE} for any other job. */
-  public static StopOutcome ofCancellation(JobState job) {
+  /** Returns the stored outcome of the job's cancellation, or of its part in the cluster's stop. */
+  public static StopOutcome ofJob(JobState job) {
+    StopRecord stop = job.getDefinition().stop();
     return switch (job.getDefinition().phase()) {
+      case RUNNING, CHECKPOINTING -> stop == null ? PENDING : stop.outcome();
       case CANCELLED -> INCOMPLETE_CHECKPOINTS;
       case CANCELLED_AFTER_CHECKPOINT ->
           job.getTopology().results().isEmpty() ? COMPLETE : UNDELIVERED_ROWS;
-      case CANCELLED_AFTER_DELIVERY, RUNNING, CHECKPOINTING, DELETING -> COMPLETE;
+      case CANCELLED_AFTER_DELIVERY, DELETING -> COMPLETE;
     };
   }
 
-  /** Returns the worst of this outcome of the running jobs and those of the cancelled jobs. */
-  public StopOutcome includeCancelledJobs(ClusterState state) {
+  /** Returns the worst stored outcome of all jobs. */
+  public static StopOutcome ofCluster(ClusterState state) {
     return state.getJobs().stream()
-        .map(StopOutcome::ofCancellation)
-        .reduce(this, (first, second) -> first.compareTo(second) <= 0 ? first : second);
+        .map(StopOutcome::ofJob)
+        .min(Comparator.naturalOrder())
+        .orElse(COMPLETE);
   }
 
   /** Returns the message for the operator of a cluster that has stopped with this outcome. */

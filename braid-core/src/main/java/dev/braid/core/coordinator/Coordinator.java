@@ -14,7 +14,6 @@ import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.RelayedReports;
 import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.SessionEnded;
-import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateCopy;
 import dev.braid.core.control.ControlMessage.StateCopyRequest;
 import dev.braid.core.control.ControlMessage.StateRequest;
@@ -152,7 +151,7 @@ public final class Coordinator {
     confirmedClock = new ConfirmedClock(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
     deletionChecks = new DeletionChecks(clock);
-    shutdown = new ShutdownTracker(clock, reports, deletionChecks);
+    shutdown = new ShutdownTracker(clock, replica, peers, detector, reports, deletionChecks);
     planner =
         new Planner(
             environment,
@@ -280,8 +279,6 @@ public final class Coordinator {
       preloads.recordPreloads(preloaded, getClusterState());
     } else if (message instanceof ExitRequest request) {
       shutdown.recordExitRequest(request.session(), getClusterState());
-    } else if (message instanceof ShutdownNotice notice && listPeerAddresses().contains(sender)) {
-      shutdown.recordPeerNotice(notice, getClusterState());
     }
   }
 
@@ -508,11 +505,7 @@ public final class Coordinator {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
       return;
     }
-    shutdown.recordHeartbeat(heartbeat);
-    ShutdownNotice notice = shutdown.findNotice();
-    if (notice != null) {
-      messenger.sendMessage(sender, notice);
-    }
+
     confirmedClock.recordConfirmedTime(heartbeat.lease().confirmedWallMillis());
     grants.recordGrant(sessionId, clock.getNanos());
     if (heartbeat.lease().knowsGeneration(membership.getSlot(), membership.getGeneration())) {
@@ -645,7 +638,7 @@ public final class Coordinator {
       sendFenceNotices();
     }
     if (isTick && membership.isRegistered()) {
-      updateShutdown();
+      shutdown.updateTimers(getClusterState());
     }
     if (!replica.isStoreReachable()) {
       predecessorCheck.recordStoreOutage();
@@ -658,6 +651,9 @@ public final class Coordinator {
     if (!membership.isRegistered() || isReady()) {
       membership.editDraft(draft);
     }
+    if (isReady()) {
+      shutdown.editStopRecords(draft);
+    }
     if (!draft.isEmpty()) {
       messenger.broadcastMessage(listPeerAddresses(), new ControlMessage.WriteNotice());
     }
@@ -668,17 +664,6 @@ public final class Coordinator {
     // If the store has lost a peer's newer version, this write would issue its epochs again.
     if (shouldWrite && !peers.knowsVersionAbove(getClusterState().getVersion())) {
       replica.writeChange(draft.createChange());
-    }
-  }
-
-  private void updateShutdown() {
-    ShutdownNotice notice =
-        shutdown.updateOutcome(
-            getClusterState(),
-            peers.hasMajorityStatus(getClusterState()),
-            replica.isStoreReachable());
-    if (notice != null) {
-      messenger.broadcastMessage(listPeerAddresses(), notice);
     }
   }
 
@@ -696,7 +681,7 @@ public final class Coordinator {
             reportRelay.listUnheardSessions(),
             detector.listSuspectedSessions(),
             grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()),
-            peers.listExitingSlots(membership.getSlot(), isExiting),
+            peers.listExitingSlots(membership.getSlot(), isExiting || shutdown.hasOwnRequest()),
             peers.listStamps(membership.getSlot(), state));
     lastStatus = status;
     peers.recordStatus(status, /* isRelayed= */ false, state);

@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +85,20 @@ final class JobStop {
     return deletionCheck == DeletionChecks.Result.HAS_ALL_ROWS && !hasLostExpiredRows()
         ? StopOutcome.COMPLETE
         : StopOutcome.UNDELIVERED_ROWS;
+  }
+
+  /** Returns the lowest Kafka offset of each partition's sources, if all tasks have saved. */
+  List<Long> listFinalOffsets() {
+    if (computeOutcome() == StopOutcome.INCOMPLETE_CHECKPOINTS) {
+      return List.of();
+    }
+    Map<Integer, Long> offsetsByPartition = new TreeMap<>();
+    for (TaskPlacement task : tasks) {
+      if (task.task().kind() == TaskKind.SOURCE) {
+        offsetsByPartition.merge(task.task().index(), getKafkaOffset(task), Math::min);
+      }
+    }
+    return List.copyOf(offsetsByPartition.values());
   }
 
   private boolean hasLostExpiredRows() {

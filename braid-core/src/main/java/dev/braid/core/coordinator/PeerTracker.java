@@ -129,6 +129,10 @@ final class PeerTracker {
     return streamRecentStatuses().count() >= state.getMajorityCount();
   }
 
+  boolean hasExitingCoordinator() {
+    return streamRecentStatuses().anyMatch(PeerStatus::isExiting);
+  }
+
   /** Returns the {@link PeerStatus#exitingSlots} for the next status of {@code ownSlot}. */
   List<Integer> listExitingSlots(int ownSlot, boolean isExiting) {
     return Stream.concat(

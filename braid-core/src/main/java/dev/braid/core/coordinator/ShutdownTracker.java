@@ -1,21 +1,15 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
-import dev.braid.core.control.ControlMessage.Heartbeat;
-import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.StopOutcome;
-import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
-import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
-import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
-import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.StopRecord;
 import dev.braid.core.placement.WorkerSession;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,173 +17,92 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drains the workers that are about to exit, and stops all jobs while the cluster shuts down. That
- * is the case while this process asks for it, or while an exiting worker's tasks have no other
- * worker. Nothing is stored, since the jobs must run again when the nodes start.
+ * Drains the workers that are about to exit, and edits the jobs' {@link StopRecord}s. The cluster
+ * stops while this process asks for it, or while an exiting worker's tasks have no other worker.
  */
 final class ShutdownTracker {
   private static final Logger LOG = LoggerFactory.getLogger(ShutdownTracker.class);
   private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  /** Without a majority there are no leases, and so no checkpoints. */
-  private static final long MAJORITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** Tasks repeat their uploads during a store outage, and report that as activity. */
-  private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /** A sink can repeat its scan without end. This is below a node's default exit timeout. */
-  private static final long SINK_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(4);
+  /** An evaluation visits every task. */
+  private static final long EVALUATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Clock clock;
+  private final StateReplica replica;
+  private final PeerTracker peers;
+  private final FailureDetector detector;
   private final ReportTable reports;
   private final DeletionChecks deletionChecks;
   private final Set<Integer> exitingSessionIds = new TreeSet<>();
-
-  /** By task key, the last {@link StopProgress#activityCount} in this shutdown. */
-  private final Map<Long, Integer> activityCounts = new HashMap<>();
-
-  /** By job ID, the definition of each job that {@link #outcome} covers. */
-  private final Map<Integer, JobDefinition> stoppedJobs = new HashMap<>();
-
-  private long highestRequestId;
-  private long requestId;
+  private StopTimeouts timeouts;
   private long expiryNanos = Long.MIN_VALUE;
-  private long highestProgress;
-  private long startNanos;
-  private long progressNanos;
-  private long majorityNanos;
-  private long storeContactNanos;
+  private long ownRequestExpiryNanos = Long.MIN_VALUE;
+  private long nextEvaluationNanos = Long.MIN_VALUE;
 
-  /** Until then a sink counts as active, even if its owners' delivery timeouts have expired. */
-  private long sinkDeadlineNanos;
+  /** Until then no record is removed, because a peer may be waiting for its outcome. */
+  private long removalNanos = Long.MIN_VALUE;
 
-  /** It outlasts the shutdown until a task runs again, for the nodes that exit later. */
-  private StopOutcome outcome = StopOutcome.PENDING;
+  /** The state version at the start of this process's own request. */
+  private long ownRequestVersion;
 
-  /** The newest session when {@link #outcome} was determined. Later ones have not learned it. */
-  private int lastStoppedSessionId;
+  private long readAfterOwnRequest;
 
-  /** Whether {@link #outcome} was determined before the current shutdown began. */
-  private boolean isOutcomeReused;
-
-  ShutdownTracker(Clock clock, ReportTable reports, DeletionChecks deletionChecks) {
+  ShutdownTracker(
+      Clock clock,
+      StateReplica replica,
+      PeerTracker peers,
+      FailureDetector detector,
+      ReportTable reports,
+      DeletionChecks deletionChecks) {
     this.clock = clock;
+    this.replica = replica;
+    this.peers = peers;
+    this.detector = detector;
     this.reports = reports;
     this.deletionChecks = deletionChecks;
+    timeouts = new StopTimeouts(clock);
   }
 
-  /** Begins or prolongs the shutdown, and returns its outcome so far for all jobs. */
+  /** Begins or prolongs this process's own request, and returns the outcome so far for all jobs. */
   StopOutcome prepareShutdown(ClusterState state) {
-    if (requestShutdown(state) == StopOutcome.PENDING) {
-      return StopOutcome.PENDING;
+    if (!hasOwnRequest()) {
+      ownRequestVersion = state.getVersion();
+      readAfterOwnRequest = replica.requestRead();
+      listEarlierStops(state).forEach(deletionChecks::discardCheck);
     }
-    StopOutcome currentOutcome =
-        outcome == StopOutcome.COMPLETE ? recheckResultTopics(state) : outcome;
-    if (currentOutcome == StopOutcome.PENDING) {
-      return StopOutcome.PENDING;
+    requestShutdown();
+    ownRequestExpiryNanos = expiryNanos;
+    StopOutcome outcome = StopOutcome.ofCluster(state);
+    if (outcome == StopOutcome.COMPLETE) {
+      outcome =
+          listEarlierStops(state).stream()
+              .map(this::recheckJob)
+              .min(Comparator.naturalOrder())
+              .orElse(StopOutcome.COMPLETE);
     }
-    for (JobState job : state.getJobs()) {
-      if (StopOutcome.ofCancellation(job) != StopOutcome.COMPLETE) {
-        LOG.warn(
-            "The cancelled job {} may lack final checkpoints or rows in its result topics. Resume"
-                + " it and cancel it again, or delete its state",
-            job.getTopology().name());
-      }
-    }
-    return hasLaterResumption(state)
-        ? StopOutcome.INCOMPLETE_CHECKPOINTS
-        : currentOutcome.includeCancelledJobs(state);
-  }
-
-  /** Returns the worst outcome of the jobs whose topics were complete at {@link #outcome}. */
-  private StopOutcome recheckResultTopics(ClusterState state) {
-    return state.getJobs().stream()
-        .filter(JobState::isRunning)
-        .map(this::recheckJob)
-        .min(Comparator.naturalOrder())
-        .orElse(StopOutcome.COMPLETE);
-  }
-
-  private StopOutcome recheckJob(JobState job) {
-    JobDefinition stopped = stoppedJobs.get(job.getId());
-    if (stopped == null) {
-      // A job that was submitted after the outcome has published nothing.
-      return StopOutcome.COMPLETE;
-    }
-    JobTopology topology = job.getTopology();
-    if (topology.countGroups() > stopped.topology().countGroups()) {
-      // An added view has no checkpoint, and may need input that the job has read.
+    if (outcome != StopOutcome.PENDING) {
+      state.getJobs().forEach(ShutdownTracker::logOutcome);
+    } else if (timeouts.isOutcomeOverdue()) {
+      LOG.warn(
+          "The shutdown has timed out without a majority of the coordinators or without the object store");
       return StopOutcome.INCOMPLETE_CHECKPOINTS;
     }
-    if (topology.results().size() > stopped.topology().results().size()
-        || hasLaterRewrite(topology, stopped.topology())) {
-      return StopOutcome.UNDELIVERED_ROWS;
-    }
-    if (!isOutcomeReused || !job.isReadingInput() || hasExpiringResults(topology)) {
-      return StopOutcome.COMPLETE;
-    }
-    return switch (deletionChecks.pollResult(job, requestId)) {
-      case HAS_ALL_ROWS -> StopOutcome.COMPLETE;
-      case MAY_LACK_ROWS -> StopOutcome.UNDELIVERED_ROWS;
-      case PENDING ->
-          clock.getNanos() - progressNanos < PROGRESS_TIMEOUT_NANOS
-              ? StopOutcome.PENDING
-              : StopOutcome.UNDELIVERED_ROWS;
-    };
-  }
-
-  private static boolean hasLaterRewrite(JobTopology job, JobTopology stopped) {
-    return !job.repairs().equals(stopped.repairs())
-        && job.listTasks().stream()
-            .filter(task -> task.kind() == TaskKind.SINK)
-            .anyMatch(
-                task -> job.repairs().countRebuilds(task) > stopped.repairs().countRebuilds(task));
-  }
-
-  /** Only running owners can tell whether such a topic's deleted rows had expired. */
-  private static boolean hasExpiringResults(JobTopology job) {
-    return job.plan().sinks().stream()
-        .anyMatch(sink -> job.plan().views().get(sink.view()).findExpiringWindow().isPresent());
-  }
-
-  /** Begins or prolongs the shutdown, and returns its outcome so far for the running jobs. */
-  private StopOutcome requestShutdown(ClusterState state) {
-    long nowNanos = clock.getNanos();
-    if (!isActive()) {
-      requestId = ++highestRequestId;
-      highestProgress = 0;
-      activityCounts.clear();
-      startNanos = nowNanos;
-      sinkDeadlineNanos = nowNanos;
-      progressNanos = nowNanos;
-      majorityNanos = nowNanos;
-      storeContactNanos = nowNanos;
-      if (outcome != StopOutcome.COMPLETE
-          || hasTaskOnLaterSession(state)
-          || hasLaterResumption(state)) {
-        outcome = StopOutcome.PENDING;
-      }
-      isOutcomeReused = outcome == StopOutcome.COMPLETE;
-    }
-    expiryNanos = nowNanos + REQUEST_LIFETIME_NANOS;
     return outcome;
   }
 
-  @Nullable ShutdownNotice findNotice() {
-    return isActive() ? new ShutdownNotice(requestId, outcome) : null;
+  boolean hasOwnRequest() {
+    return clock.getNanos() < ownRequestExpiryNanos;
   }
 
   void recordExitRequest(int sessionId, ClusterState state) {
     if (state.isSessionActive(sessionId)) {
       exitingSessionIds.add(sessionId);
       if (!state.canPlaceTasks()) {
-        requestShutdown(state);
+        requestShutdown();
       }
     }
   }
@@ -198,41 +111,20 @@ final class ShutdownTracker {
     return exitingSessionIds.contains(sessionId);
   }
 
-  void recordPeerNotice(ShutdownNotice notice, ClusterState state) {
-    if (notice.outcome().compareTo(outcome) >= 0) {
-      recordStoppedState(state);
-      outcome = notice.outcome();
-    }
-  }
-
-  /** A report that is missing may say that a task publishes again. */
-  void recordHeartbeat(Heartbeat heartbeat) {
-    if (!isActive()
-        && reports.getReceivedSequence(heartbeat.session()) < heartbeat.reportSequence()) {
-      outcome = StopOutcome.PENDING;
-    }
-  }
-
   void recordReport(TaskReport report) {
-    long answeredId = report.stopProgress().requestId();
-    if (answeredId != StopProgress.CANCELLATION) {
-      highestRequestId = Math.max(highestRequestId, answeredId);
+    if (isActive()) {
+      timeouts.recordReport(report);
     }
-    if (answeredId == StopProgress.NO_REQUEST && report.state().isPublishing()) {
-      outcome = StopOutcome.PENDING;
-    }
+  }
 
-    int activityCount = report.stopProgress().activityCount();
-    long key = TaskPlacement.packKey(report.jobId(), report.task());
-    if (isActive()
-        && activityCount != Objects.requireNonNullElse(activityCounts.put(key, activityCount), 0)) {
-      progressNanos = clock.getNanos();
-      // Earlier activity must not delay a stop whose shortfall is known at once.
-      if (report.task().kind() == TaskKind.SINK
-          && progressNanos - startNanos >= PROGRESS_TIMEOUT_NANOS) {
-        sinkDeadlineNanos =
-            Math.min(progressNanos + PROGRESS_TIMEOUT_NANOS, startNanos + SINK_TIMEOUT_NANOS);
-      }
+  /** Call it at every tick. */
+  void updateTimers(ClusterState state) {
+    // The check of a stored outcome needs no majority.
+    timeouts.recordContacts(
+        peers.hasMajorityStatus(state) || StopOutcome.ofCluster(state) != StopOutcome.PENDING,
+        replica.isStoreReachable());
+    if (isActive() || peers.hasExitingCoordinator() || listJobsWithRecord(state).isEmpty()) {
+      removalNanos = clock.getNanos() + REQUEST_LIFETIME_NANOS;
     }
   }
 
@@ -247,78 +139,123 @@ final class ShutdownTracker {
     }
   }
 
-  /** Returns the notice of the outcome, if this call has determined it. */
-  @Nullable ShutdownNotice updateOutcome(
-      ClusterState state, boolean reachesMajority, boolean reachesStore) {
-    if (!isActive() || outcome != StopOutcome.PENDING) {
-      return null;
+  /** A coordinator without a majority may be cut off, so it neither stops nor continues a job. */
+  void editStopRecords(StateDraft draft) {
+    ClusterState state = draft.getState();
+    if (clock.getNanos() < nextEvaluationNanos || !peers.hasMajorityStatus(state)) {
+      return;
     }
-    long nowNanos = clock.getNanos();
-    List<JobStop> stops =
-        state.getJobs().stream()
-            .filter(JobState::isRunning)
-            .map(job -> new JobStop(job, reports, deletionChecks, requestId, state.canPlaceTasks()))
-            .toList();
-    long progress = stops.stream().mapToLong(JobStop::measureProgress).sum();
-    if (progress > highestProgress) {
-      highestProgress = progress;
-      progressNanos = nowNanos;
+    nextEvaluationNanos = clock.getNanos() + EVALUATION_INTERVAL_NANOS;
+    if (isActive()) {
+      addOutcomes(draft, state);
+      state.getJobs().stream()
+          .filter(job -> job.isRunning() && job.getDefinition().stop() == null)
+          .forEach(job -> draft.putStop(job, StopRecord.ofRequest(draft.getNextVersion())));
+    } else if (clock.getNanos() >= removalNanos && canJobsContinue(state)) {
+      listJobsWithRecord(state).forEach(job -> draft.putStop(job, null));
     }
-    majorityNanos = reachesMajority ? nowNanos : majorityNanos;
-    storeContactNanos = reachesStore ? nowNanos : storeContactNanos;
+  }
+
+  /** Adds the outcomes of all stopping jobs, once waiting can improve none of them. */
+  private void addOutcomes(StateDraft draft, ClusterState state) {
+    Map<JobState, JobStop> stops = new LinkedHashMap<>();
+    long progress = 0;
+    for (JobState job : listJobsWithRecord(state)) {
+      if (StopOutcome.ofJob(job) == StopOutcome.PENDING) {
+        long requestId = getRecord(job).requestId();
+        JobStop stop = new JobStop(job, reports, deletionChecks, requestId, state.canPlaceTasks());
+        stops.put(job, stop);
+        progress += 1 + stop.measureProgress();
+      }
+    }
+    timeouts.recordProgress(progress);
     Optional<String> awaitedStep =
-        stops.stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
+        stops.values().stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
     if (awaitedStep.isEmpty()
-        && nowNanos < sinkDeadlineNanos
-        && stops.stream().anyMatch(stop -> stop.computeOutcome() == StopOutcome.UNDELIVERED_ROWS)) {
+        && timeouts.isSinkActive()
+        && stops.values().stream()
+            .anyMatch(stop -> stop.computeOutcome() == StopOutcome.UNDELIVERED_ROWS)) {
       awaitedStep = Optional.of("a sink to finish the scan of its topic");
     }
     if (awaitedStep.isPresent()) {
-      if (nowNanos - progressNanos < PROGRESS_TIMEOUT_NANOS
-          && nowNanos - majorityNanos < MAJORITY_TIMEOUT_NANOS
-          && nowNanos - storeContactNanos < STORE_TIMEOUT_NANOS) {
-        return null;
+      if (!timeouts.isProgressOverdue()) {
+        return;
       }
       LOG.warn("The shutdown has timed out while waiting for {}", awaitedStep.get());
     }
-    outcome =
-        stops.stream()
-            .map(JobStop::computeOutcome)
-            .min(Comparator.naturalOrder())
-            .orElse(StopOutcome.COMPLETE);
-    recordStoppedState(state);
-    return new ShutdownNotice(requestId, outcome);
+    stops.forEach(
+        (job, stop) ->
+            draft.putStop(
+                job,
+                getRecord(job)
+                    .withOutcome(
+                        stop.computeOutcome(), draft.getNextVersion(), stop.listFinalOffsets())));
   }
 
-  private void recordStoppedState(ClusterState state) {
-    lastStoppedSessionId = state.getHeader().lastSessionId();
-    isOutcomeReused = false;
-    stoppedJobs.clear();
-    for (JobState job : state.getJobs()) {
-      stoppedJobs.put(job.getId(), job.getDefinition());
+  /** Checks that a complete outcome is still stored, and that Kafka has deleted no row since. */
+  private StopOutcome recheckJob(JobState job) {
+    if (!replica.hasRead(readAfterOwnRequest)) {
+      return StopOutcome.PENDING;
     }
+    return switch (deletionChecks.pollResult(job, getRecord(job).requestId())) {
+      case HAS_ALL_ROWS -> StopOutcome.COMPLETE;
+      case MAY_LACK_ROWS -> StopOutcome.UNDELIVERED_ROWS;
+      case PENDING ->
+          timeouts.isProgressOverdue() ? StopOutcome.UNDELIVERED_ROWS : StopOutcome.PENDING;
+    };
   }
 
-  /** Neither {@link #outcome} nor its phase covers a job that was resumed after that outcome. */
-  private boolean hasLaterResumption(ClusterState state) {
-    return state.getJobs().stream()
-        .filter(JobState::isRunning)
-        .anyMatch(
-            job ->
-                job.getDefinition().resumeCount()
-                    > Optional.ofNullable(stoppedJobs.get(job.getId()))
-                        .map(JobDefinition::resumeCount)
-                        .orElse(0));
+  /** Returns the jobs whose complete outcome was stored before this process's own request. */
+  private List<JobState> listEarlierStops(ClusterState state) {
+    return listJobsWithRecord(state).stream()
+        .filter(job -> StopOutcome.ofJob(job) == StopOutcome.COMPLETE)
+        .filter(job -> getRecord(job).outcomeVersion() <= ownRequestVersion)
+        .toList();
   }
 
-  /** Such a task may have started, and then publishes before any of its reports says so. */
-  private boolean hasTaskOnLaterSession(ClusterState state) {
-    return state.getJobs().stream()
-        .flatMap(job -> job.listPlacements().stream())
-        .anyMatch(placement -> placement.session() > lastStoppedSessionId);
+  private boolean canJobsContinue(ClusterState state) {
+    List<WorkerSession> remainingSessions =
+        state.listActiveSessions().stream()
+            .filter(session -> detector.isHealthy(session.id()) && !isExiting(session.id()))
+            .toList();
+    return !remainingSessions.isEmpty()
+        && (remainingSessions.stream().anyMatch(session -> !session.isDraining())
+            || remainingSessions.stream()
+                .map(WorkerSession::id)
+                .anyMatch(state.countTasksBySession()::containsKey));
+  }
+
+  private void requestShutdown() {
+    if (!isActive()) {
+      timeouts = new StopTimeouts(clock);
+    }
+    expiryNanos = clock.getNanos() + REQUEST_LIFETIME_NANOS;
   }
 
   private boolean isActive() {
     return clock.getNanos() < expiryNanos;
+  }
+
+  private static List<JobState> listJobsWithRecord(ClusterState state) {
+    return state.getJobs().stream().filter(job -> job.getDefinition().stop() != null).toList();
+  }
+
+  private static StopRecord getRecord(JobState job) {
+    return Objects.requireNonNull(job.getDefinition().stop());
+  }
+
+  private static void logOutcome(JobState job) {
+    StopRecord stop = job.getDefinition().stop();
+    if (stop != null && !stop.finalOffsets().isEmpty()) {
+      LOG.info(
+          "Job {} has stopped at these offsets of its input partitions: {}",
+          job.getTopology().name(),
+          stop.finalOffsets());
+    } else if (!job.isRunning() && StopOutcome.ofJob(job) != StopOutcome.COMPLETE) {
+      LOG.warn(
+          "The cancelled job {} may lack final checkpoints or rows in its result topics. Resume"
+              + " it and cancel it again, or delete its state",
+          job.getTopology().name());
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.RuleSwitches;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A job without its placement.
@@ -17,6 +18,7 @@ import java.util.List;
  * @param claims the claims by sink index. Sinks beyond its end have {@link TopicClaim#INITIAL}.
  * @param inputLosses the losses that no repair has accepted, at most one for each task
  * @param resumeCount how often the job has run again after a cancellation
+ * @param stop null unless the cluster is stopping or has stopped while the job was running
  */
 public record JobDefinition(
     JobTopology topology,
@@ -25,7 +27,8 @@ public record JobDefinition(
     List<TopicClaim> claims,
     List<InputLoss> inputLosses,
     List<TopicRetention> retentions,
-    int resumeCount) {
+    int resumeCount,
+    @Nullable StopRecord stop) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -55,7 +58,14 @@ public record JobDefinition(
   public static JobDefinition of(JobTopology topology, Phase phase) {
     try {
       return new JobDefinition(
-          topology, WRITER.writeValueAsString(topology), phase, List.of(), List.of(), List.of(), 0);
+          topology,
+          WRITER.writeValueAsString(topology),
+          phase,
+          List.of(),
+          List.of(),
+          List.of(),
+          0,
+          null);
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
@@ -67,7 +77,8 @@ public record JobDefinition(
       List<TopicClaim> claims,
       List<InputLoss> inputLosses,
       List<TopicRetention> retentions,
-      int resumeCount) {
+      int resumeCount,
+      @Nullable StopRecord stop) {
     try {
       return new JobDefinition(
           RuleSwitches.addCompactDateSwitches(READER.readValue(topologyJson)),
@@ -76,7 +87,8 @@ public record JobDefinition(
           claims,
           inputLosses,
           retentions,
-          resumeCount);
+          resumeCount,
+          stop);
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
@@ -84,7 +96,7 @@ public record JobDefinition(
 
   public JobDefinition withPhase(Phase newPhase) {
     return new JobDefinition(
-        topology, topologyJson, newPhase, claims, inputLosses, retentions, resumeCount);
+        topology, topologyJson, newPhase, claims, inputLosses, retentions, resumeCount, stop);
   }
 
   /** Returns this definition with the topology object of {@code earlier}, if the two are equal. */
@@ -97,7 +109,8 @@ public record JobDefinition(
             claims,
             inputLosses,
             retentions,
-            resumeCount)
+            resumeCount,
+            stop)
         : this;
   }
 
@@ -107,7 +120,7 @@ public record JobDefinition(
 
   JobDefinition withClaims(List<TopicClaim> newClaims) {
     return new JobDefinition(
-        topology, topologyJson, phase, newClaims, inputLosses, retentions, resumeCount);
+        topology, topologyJson, phase, newClaims, inputLosses, retentions, resumeCount, stop);
   }
 
   /** Returns this edit of {@code stored}, with its count and a resumption if the edit is one. */
@@ -120,12 +133,13 @@ public record JobDefinition(
         claims,
         inputLosses,
         retentions,
-        stored.resumeCount + (isResumed ? 1 : 0));
+        stored.resumeCount + (isResumed ? 1 : 0),
+        stop);
   }
 
   JobDefinition withInputLosses(List<InputLoss> newLosses) {
     return new JobDefinition(
-        topology, topologyJson, phase, claims, newLosses, retentions, resumeCount);
+        topology, topologyJson, phase, claims, newLosses, retentions, resumeCount, stop);
   }
 
   public TopicRetention getRetention(String topicId) {
@@ -137,6 +151,15 @@ public record JobDefinition(
 
   JobDefinition withRetentions(List<TopicRetention> newRetentions) {
     return new JobDefinition(
-        topology, topologyJson, phase, claims, inputLosses, newRetentions, resumeCount);
+        topology, topologyJson, phase, claims, inputLosses, newRetentions, resumeCount, stop);
+  }
+
+  JobDefinition withStop(@Nullable StopRecord newStop) {
+    return new JobDefinition(
+        topology, topologyJson, phase, claims, inputLosses, retentions, resumeCount, newStop);
+  }
+
+  boolean isRunning() {
+    return phase == Phase.RUNNING || phase == Phase.CHECKPOINTING;
   }
 }

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskId;
@@ -149,6 +150,11 @@ public final class StateCodec {
     FieldCodec.writeList(writer, job.inputLosses(), StateCodec::writeInputLoss);
     FieldCodec.writeList(writer, job.retentions(), StateCodec::writeRetention);
     writer.writeVarLong(job.resumeCount());
+    StopRecord stop = job.stop();
+    writer.writeBoolean(stop != null);
+    if (stop != null) {
+      writeStop(writer, stop);
+    }
   }
 
   private static JobDefinition readJob(ByteReader reader, int formatVersion) {
@@ -158,7 +164,25 @@ public final class StateCodec {
         formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
         formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of(),
         formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of(),
-        formatVersion >= 5 ? reader.readVarInt() : 0);
+        formatVersion >= 5 ? reader.readVarInt() : 0,
+        formatVersion >= 7 && reader.readBoolean() ? readStop(reader) : null);
+  }
+
+  private static void writeStop(ByteWriter writer, StopRecord stop) {
+    writer.writeVarLong(stop.requestId());
+    FieldCodec.writeEnum(writer, stop.outcome());
+    writer.writeVarLong(stop.outcomeVersion());
+    FieldCodec.writeList(writer, stop.finalOffsets(), ByteWriter::writeVarLong);
+    writer.writeBoolean(stop.isConfirmed());
+  }
+
+  private static StopRecord readStop(ByteReader reader) {
+    return new StopRecord(
+        reader.readVarLong(),
+        FieldCodec.readEnum(reader, StopOutcome.class),
+        reader.readVarLong(),
+        FieldCodec.readList(reader, ByteReader::readVarLong),
+        reader.readBoolean());
   }
 
   private static void writeInputLoss(ByteWriter writer, InputLoss loss) {

@@ -44,6 +44,11 @@ public final class StateDraft {
     return isEmpty;
   }
 
+  /** Returns the version that the state has once this draft is stored. */
+  public long getNextVersion() {
+    return base.getVersion() + 1;
+  }
+
   public int countTaskUpdates() {
     return tasks.size();
   }
@@ -134,28 +139,25 @@ public final class StateDraft {
   /** Stores a job's topology and phase. An existing job keeps its claims. */
   public void putJob(JobDefinition definition) {
     JobState stored = base.findJob(definition.topology().id());
-    jobs.put(
-        definition.topology().id(),
+    putChangedJob(
         stored == null
             ? definition
             : definition
                 .countResumptions(stored.getDefinition())
                 .withClaims(findEditedJob(stored).claims())
                 .withInputLosses(findEditedJob(stored).inputLosses())
-                .withRetentions(findEditedJob(stored).retentions()));
-    markEdited();
+                .withRetentions(findEditedJob(stored).retentions())
+                .withStop(findEditedJob(stored).stop()));
   }
 
   /** Stores the claim to the result topic of one sink of {@code job}. */
   public void putClaim(JobState job, int sinkIndex, TopicClaim claim) {
     JobDefinition definition = findEditedJob(job);
-    jobs.put(
-        job.getId(),
+    putChangedJob(
         definition.withClaims(
             IntStream.range(0, definition.topology().results().size())
                 .mapToObj(index -> index == sinkIndex ? claim : definition.getClaim(index))
                 .toList()));
-    markEdited();
   }
 
   /** Replaces the input loss of {@code task}, or removes it if {@code loss} is null. */
@@ -163,10 +165,8 @@ public final class StateDraft {
     JobDefinition definition = findEditedJob(job);
     Stream<InputLoss> others =
         definition.inputLosses().stream().filter(stored -> !stored.task().equals(task));
-    jobs.put(
-        job.getId(),
+    putChangedJob(
         definition.withInputLosses(Stream.concat(others, Stream.ofNullable(loss)).toList()));
-    markEdited();
   }
 
   /** Stores {@code retention}, and drops those of topics that {@code job} no longer has. */
@@ -185,6 +185,12 @@ public final class StateDraft {
     markEdited();
   }
 
+  /** Replaces the stop record of a running job. Null lets its tasks continue. */
+  public void putStop(JobState job, @Nullable StopRecord stop) {
+    jobs.put(job.getId(), findEditedJob(job).withStop(stop));
+    markEdited();
+  }
+
   public void removeJob(int jobId) {
     removedJobs.add(jobId);
     markEdited();
@@ -198,7 +204,7 @@ public final class StateDraft {
   public StateChange createChange() {
     return new StateChange(
         base.getVersion(),
-        base.getVersion() + 1,
+        getNextVersion(),
         new ClusterHeader(
             clusterId, coordinatorCount, lastSessionId, lastJobId, expectedWorkerCount),
         coordinators,
@@ -207,6 +213,17 @@ public final class StateDraft {
         List.copyOf(jobs.values()),
         List.copyOf(removedJobs),
         List.copyOf(tasks.values()));
+  }
+
+  /**
+   * Neither a stop's outcome nor the answers to its request cover a job that changes afterwards.
+   */
+  private void putChangedJob(JobDefinition changed) {
+    boolean isStopping = changed.stop() != null && changed.isRunning();
+    jobs.put(
+        changed.topology().id(),
+        changed.withStop(isStopping ? StopRecord.ofRequest(getNextVersion()) : null));
+    markEdited();
   }
 
   private JobDefinition findEditedJob(JobState job) {

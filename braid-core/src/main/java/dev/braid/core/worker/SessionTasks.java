@@ -1,6 +1,7 @@
 package dev.braid.core.worker;
 
 import dev.braid.core.control.ControlMessage.TaskReports;
+import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.PreloadAssignment;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskAssignment;
@@ -10,6 +11,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.StopRecord;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
 import java.util.ArrayList;
@@ -90,8 +92,7 @@ final class SessionTasks {
   }
 
   /** Returns what each event loop is to run in {@code state}, and withdraws all other tasks. */
-  List<List<TaskAssignment>> assignTasks(
-      ClusterState state, int loopCount, WorkerShutdown shutdown) {
+  List<List<TaskAssignment>> assignTasks(ClusterState state, int loopCount) {
     List<List<TaskAssignment>> loops = createLoopLists(loopCount);
     for (LocalTask task : List.copyOf(tasks.values())) {
       JobState job = state.findJob(task.placement.jobId());
@@ -106,7 +107,8 @@ final class SessionTasks {
           refuseStart(task, current, crash, job.getTopology());
           continue;
         }
-        if (!task.isStarted && shutdown.forbidsNewEpochs()) {
+        if (!task.isStarted && StopOutcome.ofJob(job) != StopOutcome.PENDING) {
+          // A new epoch could publish rows that the stored outcome does not cover.
           continue;
         }
         task.isStarted = true;
@@ -119,9 +121,7 @@ final class SessionTasks {
                     current.epoch(),
                     fencedSessionIds.containsAll(current.unfencedSessions()),
                     current.isHandingOver(),
-                    job.needsFinalCheckpoint()
-                        ? StopProgress.CANCELLATION
-                        : shutdown.getRequestId()));
+                    getStopRequestId(job)));
       }
     }
     return loops;
@@ -168,6 +168,14 @@ final class SessionTasks {
         afterSequence,
         lastSequence,
         List.copyOf(reports.tailMap(afterSequence, false).values()));
+  }
+
+  private static long getStopRequestId(JobState job) {
+    if (job.needsFinalCheckpoint()) {
+      return StopProgress.CANCELLATION;
+    }
+    StopRecord stop = job.getDefinition().stop();
+    return stop == null ? StopProgress.NO_REQUEST : stop.requestId();
   }
 
   private static <T> List<List<T>> createLoopLists(int loopCount) {

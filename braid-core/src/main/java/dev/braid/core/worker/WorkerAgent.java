@@ -10,7 +10,6 @@ import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
 import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.SessionEnded;
-import dev.braid.core.control.ControlMessage.ShutdownNotice;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
@@ -143,8 +142,6 @@ public final class WorkerAgent {
       handleFenceNotice(ended);
     } else if (envelope.message() instanceof EarlySuccessor request) {
       handleEarlySuccessor(request);
-    } else if (envelope.message() instanceof ShutdownNotice notice) {
-      hasNewAssignments |= shutdown.recordNotice(notice);
     } else if (envelope.message() instanceof ControlMessage.RelayedStatus relayed
         && coordinatorAddresses.contains(relayed.targetAddress())) {
       messenger.sendMessage(relayed.targetAddress(), relayed);
@@ -242,7 +239,6 @@ public final class WorkerAgent {
               .tasks()
               .getEarlySuccessors()
               .removeExpiredRequests(environment.clock().getNanos());
-      hasNewAssignments |= shutdown.removeExpiredNotice(current.lease());
       maybePublishAssignments(current);
       maybeSendReports(current);
     }
@@ -402,8 +398,7 @@ public final class WorkerAgent {
     hasNewAssignments = false;
     List<JobPlacement> jobs = state.listRunningJobs();
 
-    List<List<TaskAssignment>> loops =
-        current.tasks().assignTasks(state, registration.loopCount(), shutdown);
+    List<List<TaskAssignment>> loops = current.tasks().assignTasks(state, registration.loopCount());
     List<List<PreloadAssignment>> preloads =
         current.tasks().assignPreloads(state, registration.loopCount());
     for (int loop = 0; loop < loops.size(); loop++) {

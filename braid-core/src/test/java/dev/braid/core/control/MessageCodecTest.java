@@ -125,7 +125,6 @@ class MessageCodecTest {
         new ControlMessage.EarlySuccessor(9, 1L << 40, 3, 7),
         new ControlMessage.VersionNotice(5),
         new ControlMessage.ExitRequest(9),
-        new ControlMessage.ShutdownNotice(3, StopOutcome.UNDELIVERED_ROWS),
         new ControlMessage.LoadReport(
             9,
             new LoadMeasurement(

@@ -55,7 +55,7 @@ class JobDefinitionTest {
     JobDefinition definition =
         JobDefinition.of(createJobByTime(0), JobDefinition.Phase.CANCELLED_AFTER_CHECKPOINT);
 
-    assertThat(StopOutcome.ofCancellation(new JobState(definition, null, Map.of())))
+    assertThat(StopOutcome.ofJob(new JobState(definition, null, Map.of())))
         .isEqualTo(StopOutcome.COMPLETE);
   }
 
@@ -143,7 +143,7 @@ class JobDefinitionTest {
   private static ClusterState receiveJob(ClusterState state, long baseVersion, JobTopology job) {
     JobDefinition definition =
         JobDefinition.parse(
-            encodeJob(job), JobDefinition.Phase.RUNNING, List.of(), List.of(), List.of(), 0);
+            encodeJob(job), JobDefinition.Phase.RUNNING, List.of(), List.of(), List.of(), 0, null);
     return state.applyChange(
         new StateChange(
             baseVersion,
@@ -171,7 +171,7 @@ class JobDefinitionTest {
 
   private static JobTopology parseJob(String json) {
     return JobDefinition.parse(
-            json, JobDefinition.Phase.RUNNING, List.of(), List.of(), List.of(), 0)
+            json, JobDefinition.Phase.RUNNING, List.of(), List.of(), List.of(), 0, null)
         .topology();
   }
 

@@ -32,6 +32,11 @@ final class LiveRowCheck {
   private final NodeClient client;
   private final Map<String, Long> nextRewriteMillisByTopicId = new ConcurrentHashMap<>();
 
+  /**
+   * The owners' last answers. They stay lower bounds, because later rows have later write times.
+   */
+  private final Map<String, Long> liveFromMillisByTopicId = new ConcurrentHashMap<>();
+
   LiveRowCheck(CoordinatorAccess access, NodeClient client) {
     this.access = access;
     this.client = client;
@@ -56,10 +61,12 @@ final class LiveRowCheck {
 
   /**
    * Like {@link #isRewriteDue}, for a check that no later one follows. It ignores the interval
-   * between rewrites, and assumes live rows if an owner gives no value.
+   * between rewrites. If an owner gives no value, it uses their last answer, or assumes live rows.
    */
   boolean isRewriteDueAtStop(JobTopology job, int sinkIndex, long deletedThroughMillis) {
-    return findOldestLiveRowMillis(job, sinkIndex).orElse(Long.MIN_VALUE)
+    String topicId = job.results().get(sinkIndex).topicId();
+    return findOldestLiveRowMillis(job, sinkIndex)
+            .orElse(liveFromMillisByTopicId.getOrDefault(topicId, Long.MIN_VALUE))
         <= computeRewriteThroughMillis(
             computeLifetimeMillis(job, sinkIndex),
             deletedThroughMillis,
@@ -97,15 +104,22 @@ final class LiveRowCheck {
   /** Is empty if an owner gives no value. A later check then finds the same deletion. */
   Optional<Long> findOldestLiveRowMillis(JobTopology job, int sinkIndex) {
     int view = job.plan().sinks().get(sinkIndex).view();
-    return access
-        .submitQuery(coordinator -> JobSnapshot.captureJob(coordinator, job.name()))
-        .join()
-        .map(snapshot -> JobStatistics.collectFromWorkers(client, snapshot).join())
-        .flatMap(
-            statistics ->
-                statistics.summarizeMetric(
-                    task -> task.kind() == TaskKind.AGGREGATE && task.stage() == view,
-                    TaskMetric.OLDEST_LIVE_ROW_MILLIS))
-        .map(LongSummaryStatistics::getMin);
+    long startMillis = System.currentTimeMillis();
+    Optional<Long> oldestMillis =
+        access
+            .submitQuery(coordinator -> JobSnapshot.captureJob(coordinator, job.name()))
+            .join()
+            .map(snapshot -> JobStatistics.collectFromWorkers(client, snapshot).join())
+            .flatMap(
+                statistics ->
+                    statistics.summarizeMetric(
+                        task -> task.kind() == TaskKind.AGGREGATE && task.stage() == view,
+                        TaskMetric.OLDEST_LIVE_ROW_MILLIS))
+            .map(LongSummaryStatistics::getMin);
+    oldestMillis.ifPresent(
+        millis ->
+            liveFromMillisByTopicId.put(
+                job.results().get(sinkIndex).topicId(), Math.min(millis, startMillis)));
+    return oldestMillis;
   }
 }

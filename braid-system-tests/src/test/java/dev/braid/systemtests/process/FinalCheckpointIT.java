@@ -126,7 +126,7 @@ class FinalCheckpointIT {
     try (OutputStream unused = Files.newOutputStream(pipe)) {
       coordinator.process().destroy();
 
-      assertThat(coordinator.waitForResult().exitCode()).isEqualTo(1);
+      assertThat(coordinator.waitForResult().exitCode()).isEqualTo(143);
     }
   }
 
