@@ -24,7 +24,8 @@ final class BuiltInFunctions {
               .split(" "));
 
   /** A job can declare a function with one of these names, which then takes precedence. */
-  private static final Set<String> UNRESERVED_NAMES = Set.of("CARDINALITY");
+  private static final Set<String> UNRESERVED_NAMES =
+      Set.of("CARDINALITY", "IF", "IFNULL", "DATE_FORMAT", "TO_TIMESTAMP_LTZ");
 
   private final Call call;
   private final Syntax syntax;
@@ -48,6 +49,35 @@ final class BuiltInFunctions {
   TypedExpression translateCall() throws JobFileException {
     return switch (call.name()) {
       case "COALESCE", "GREATEST", "LEAST" -> translateChoice();
+      case "IFNULL" -> {
+        call.checkArgumentCount(2, 2);
+        Operands operands = TypedExpression.unifyOperands(arguments);
+        yield operands.assignType(new Expression.Coalesce(operands.values()), syntax);
+      }
+      case "IF" -> {
+        call.checkArgumentCount(3, 3);
+        Operands results = TypedExpression.unifyOperands(arguments.subList(1, 3));
+        yield results.assignType(
+            new Expression.Case(
+                List.of(
+                    arguments.get(0).convertTo(BOOLEAN),
+                    results.values().get(0),
+                    results.values().get(1))),
+            syntax);
+      }
+      case "DATE_FORMAT" -> {
+        call.checkArgumentCount(2, 2);
+        yield new TypedExpression(
+            DatePattern.formatTime(
+                arguments.get(0).convertTo(TIMESTAMP), arguments.get(1), repetitions),
+            VARCHAR,
+            syntax);
+      }
+      case "TO_TIMESTAMP_LTZ" -> {
+        call.checkArgumentCount(2, 2);
+        yield new TypedExpression(
+            TimeFunctions.convertEpoch(arguments.get(0), arguments.get(1)), TIMESTAMP, syntax);
+      }
       case "NULLIF" -> translateNullIf();
       case "ABS" -> {
         call.checkArgumentCount(1, 1);

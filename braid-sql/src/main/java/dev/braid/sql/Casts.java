@@ -29,7 +29,9 @@ final class Casts {
       throws JobFileException {
     String typeText = String.valueOf(cast.getColDataType());
     syntax.checkForm(
-        (cast.keyword == null ? "%s::%s" : "CAST(%s AS %s)")
+        (cast.keyword == null
+                ? "%s::%s"
+                : isTryCast(cast) ? "TRY_CAST(%s AS %s)" : "CAST(%s AS %s)")
             .formatted(cast.getLeftExpression(), typeText));
     DeclaredType target = parseType(typeText, syntax);
     if (dialect.hasPostgresConversions() && DeclaredType.isSingleCharacter(typeText)) {
@@ -39,6 +41,10 @@ final class Casts {
         applyLimit(convertValue(value, target, syntax, dialect), target, dialect);
     return new TypedExpression(converted, target.type(), target.scale(), syntax)
         .withPostgresType(PostgresType.parseName(typeText));
+  }
+
+  static boolean isTryCast(CastExpression cast) {
+    return "TRY_CAST".equalsIgnoreCase(cast.keyword);
   }
 
   /** Returns any value as a VARCHAR. */

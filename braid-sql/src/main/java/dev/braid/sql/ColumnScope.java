@@ -124,6 +124,22 @@ record ColumnScope(
         : qualified;
   }
 
+  /** Returns the columns inside the ROW {@code path}, with paths that start at that ROW. */
+  List<ColumnBinding> findRowFields(List<Name> path) {
+    List<ColumnBinding> fields = new ArrayList<>();
+    if (path.isEmpty() || !findColumns(path).isEmpty()) {
+      return fields;
+    }
+    for (ColumnBinding column : columns) {
+      boolean isQualified = path.size() > 1 && path.get(0).matchesText(column.qualifier());
+      List<Name> names = path.subList(isQualified ? 1 : 0, path.size());
+      if (column.startsWith(names)) {
+        fields.add(column.replacePrefix(names.size(), column.path().get(names.size() - 1)));
+      }
+    }
+    return fields;
+  }
+
   /** Returns the first column whose value is {@code expression}. */
   Optional<ColumnBinding> findColumnWithValue(Expression expression) {
     return columns.stream().filter(column -> column.expression().equals(expression)).findFirst();

@@ -43,6 +43,24 @@ final class ConnectorOptions {
     getChoice("format", List.of("json"));
   }
 
+  static ConnectorOptions readSourceOptions(TokenCursor tokens, JobParameters parameters)
+      throws JobFileException {
+    ConnectorOptions options =
+        new ConnectorOptions(
+            tokens,
+            parameters,
+            Stream.concat(
+                    Stream.of("strict_types", "start_from", "timestamp_unit"),
+                    FlinkOptions.SOURCE_NAMES.stream())
+                .toList());
+    FlinkOptions.checkJsonOptions(options);
+    return options;
+  }
+
+  boolean hasOption(String name) {
+    return values.containsKey(name);
+  }
+
   String getBootstrapServers() throws JobFileException {
     return getKafkaOption("bootstrap_servers", NOT_BLANK, "host:port");
   }
@@ -112,7 +130,14 @@ final class ConnectorOptions {
   }
 
   private void readOption(TokenCursor tokens, List<String> names) throws JobFileException {
-    String name = tokens.peekToken().image.toLowerCase(Locale.ROOT).replace("'", "");
+    String spelling = tokens.peekToken().image.toLowerCase(Locale.ROOT).replace("'", "");
+    String name = FlinkOptions.ALIASES.getOrDefault(spelling, spelling);
+    if (name.matches("properties\\.(security|sasl|ssl)\\..*")) {
+      throw tokens.createError(
+          "option "
+              + quoteText(name)
+              + " is not supported; Kafka's security settings belong to the nodes, and not to a job file");
+    }
     if (!names.contains(name)) {
       throw tokens.createExpectationError("an option (" + String.join(", ", names) + ")");
     }
@@ -141,18 +166,18 @@ final class ConnectorOptions {
   }
 
   /** A job that runs on a file needs no value for a parameter that only concerns Kafka. */
-  private boolean hasUnusedParameter(String name) throws JobFileException {
+  boolean hasUnusedParameter(String name) throws JobFileException {
     return !parameters.usesKafka() && getValueToken(name).image.contains("${");
   }
 
-  private String getText(String name) throws JobFileException {
+  String getText(String name) throws JobFileException {
     Token value = getValueToken(name);
     return value.kind == S_CHAR_LITERAL
         ? parameters.expandLiteral(value.image, value)
         : value.image;
   }
 
-  private JobFileException createValueError(String name, String expected) throws JobFileException {
+  JobFileException createValueError(String name, String expected) throws JobFileException {
     return new JobFileException(
         getValueToken(name),
         "option %s must be %s, but is %s".formatted(name, expected, quoteText(getText(name))));

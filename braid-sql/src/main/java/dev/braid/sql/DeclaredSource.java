@@ -6,9 +6,22 @@ import dev.braid.core.plan.SourcePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** A source with what only the compiler needs of its declaration. */
-record DeclaredSource(SourcePlan plan, Map<SourceColumn, PostgresType> postgresTypes) {
+/** A source with what only the compiler needs of its declaration, and its plain views so far. */
+record DeclaredSource(
+    SourcePlan plan,
+    Map<SourceColumn, PostgresType> postgresTypes,
+    List<Query.Item> computedColumns,
+    List<PlainView> plainViews) {
+  DeclaredSource addPlainView(PlainView view) {
+    return new DeclaredSource(
+        plan,
+        postgresTypes,
+        computedColumns,
+        Stream.concat(plainViews.stream(), Stream.of(view)).toList());
+  }
+
   /** Returns the source's columns under the table name {@code qualifier}. */
   List<ColumnBinding> bindColumns(String qualifier) {
     List<ColumnBinding> bindings = new ArrayList<>();

@@ -82,6 +82,11 @@ record DeclaredType(ColumnType type, int precision, int scale, int castLimit) {
               throw tokens.createError(
                   "expected a type with exact sums, such as DECIMAL(18, 6); a floating-point sum"
                       + " depends on the order of its records");
+          case "MAP", "MULTISET" ->
+              throw tokens.createError(
+                  "type "
+                      + tokens.peekKeyword()
+                      + " is not supported; a ROW reads the keys that it names");
           case "DATE" ->
               throw tokens.createError(
                   "type DATE is not supported; a TIMESTAMP column reads a date as midnight in UTC,"

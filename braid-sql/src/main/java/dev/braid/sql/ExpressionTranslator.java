@@ -69,7 +69,7 @@ final class ExpressionTranslator {
   TypedExpression translateValue(Syntax syntax) throws JobFileException {
     var tree = syntax.tree();
     if (tree instanceof Column) {
-      ColumnBinding column = scope.resolveColumn(syntax, this);
+      ColumnBinding column = resolveColumn(syntax);
       if (column.type() == ColumnType.ARRAY) {
         throw syntax.createError(
             syntax.quoteText() + " is an ARRAY; use a subscript, CARDINALITY or CROSS JOIN UNNEST");
@@ -89,8 +89,18 @@ final class ExpressionTranslator {
       return translateCase(syntax, choice);
     }
     if (tree instanceof CastExpression cast) {
-      return Casts.translateCast(
-          syntax, cast, translateChild(syntax, cast.getLeftExpression()), dialect);
+      TypedExpression operand = translateChild(syntax, cast.getLeftExpression());
+      TypedExpression result = Casts.translateCast(syntax, cast, operand, dialect);
+      return Casts.isTryCast(cast)
+          ? new TypedExpression(
+                  new Expression.TryCast(
+                      result.expression(),
+                      repetitions.repeatExpression(operand.expression(), syntax)),
+                  result.type(),
+                  result.scale(),
+                  syntax)
+              .withPostgresType(result.postgresType())
+          : result;
     }
     if (tree instanceof ExtractExpression extract) {
       Expression time = translateChild(syntax, extract.getExpression()).convertTo(TIMESTAMP);
@@ -119,9 +129,14 @@ final class ExpressionTranslator {
         : new TypedExpression(predicates.translatePredicate(syntax), BOOLEAN, syntax);
   }
 
+  ColumnBinding resolveColumn(Syntax syntax) throws JobFileException {
+    ColumnBinding column = scope.resolveColumn(syntax, this);
+    repetitions.inlineColumn(column.expression(), syntax);
+    return column;
+  }
+
   ColumnBinding resolveArray(Syntax syntax) throws JobFileException {
-    ColumnBinding column =
-        syntax.tree() instanceof Column ? scope.resolveColumn(syntax, this) : null;
+    ColumnBinding column = syntax.tree() instanceof Column ? resolveColumn(syntax) : null;
     if (column == null || column.type() != ColumnType.ARRAY) {
       throw syntax.createError("expected an ARRAY column, but found " + syntax.quoteText());
     }
@@ -131,7 +146,7 @@ final class ExpressionTranslator {
   /** Translates the operand of IS NULL, which can also be an ARRAY. */
   Expression translateAnyType(Syntax syntax) throws JobFileException {
     return syntax.tree() instanceof Column
-        ? scope.resolveColumn(syntax, this).expression()
+        ? resolveColumn(syntax).expression()
         : translateValue(syntax).expression();
   }
 

@@ -161,9 +161,18 @@ public final class JobCompiler {
 
   private void readStatement() throws JobFileException {
     Token start = tokens.peekToken();
+    if (tokens.acceptKeywords("INSERT", "INTO")) {
+      throw new JobFileException(
+          start,
+          "INSERT INTO is not supported; write CREATE MATERIALIZED VIEW for the query, and CREATE SINK for its topic");
+    }
     tokens.expectKeyword("CREATE");
-    if (tokens.acceptKeyword("SOURCE")) {
+    if (tokens.acceptKeyword("SOURCE")
+        || tokens.acceptKeyword("TABLE")
+        || tokens.acceptKeywords("TEMPORARY", "TABLE")) {
       readSource(start);
+    } else if (tokens.acceptKeyword("VIEW") || tokens.acceptKeywords("TEMPORARY", "VIEW")) {
+      readPlainView(start);
     } else if (tokens.acceptKeyword("MATERIALIZED")) {
       tokens.expectKeyword("VIEW");
       readView(start);
@@ -172,7 +181,8 @@ public final class JobCompiler {
     } else if (tokens.acceptKeyword("SINK")) {
       readSink(start);
     } else {
-      throw tokens.createExpectationError("SOURCE, FUNCTION, MATERIALIZED VIEW or SINK");
+      throw tokens.createExpectationError(
+          "SOURCE, TABLE, FUNCTION, VIEW, MATERIALIZED VIEW or SINK");
     }
     if (!tokens.isAtEnd()) {
       tokens.expectKeyword(";");
@@ -182,17 +192,18 @@ public final class JobCompiler {
   private void readSource(Token start) throws JobFileException {
     if (source != null) {
       throw new JobFileException(
-          start, "a job has one source, and this one has " + source.plan().name());
+          start,
+          "a job has one source, and this one has "
+              + source.plan().name()
+              + "; a result topic needs CREATE SINK");
     }
     String name = declareName("source");
     SourceColumnReader.ColumnList columnList = SourceColumnReader.readColumns(tokens);
 
-    ConnectorOptions options =
-        new ConnectorOptions(
-            tokens, parameters, List.of("strict_types", "start_from", "timestamp_unit"));
+    ConnectorOptions options = ConnectorOptions.readSourceOptions(tokens, parameters);
     boolean strictTypes =
         options.getChoice("strict_types", List.of("false", "true")).equals("true");
-    long startMillis = options.getStartMillis("start_from");
+    long startMillis = FlinkOptions.getStartMillis(options);
     TimestampUnit timestampUnit = options.getTimestampUnit("timestamp_unit");
     SourcePlan plan =
         new SourcePlan(
@@ -203,7 +214,9 @@ public final class JobCompiler {
             strictTypes,
             startMillis,
             timestampUnit);
-    source = new DeclaredSource(plan, columnList.postgresTypes());
+    source =
+        new DeclaredSource(
+            plan, columnList.postgresTypes(), columnList.computedColumns(), List.of());
   }
 
   private void readFunction(Token start) throws JobFileException {
@@ -240,6 +253,31 @@ public final class JobCompiler {
     return loaded;
   }
 
+  private void readPlainView(Token start) throws JobFileException {
+    DeclaredSource input = getSource(start);
+    checkStageCount(input.plainViews().size(), "plain views", start);
+    String name = declareName("view");
+    tokens.expectKeyword("AS");
+    try {
+      PlainView view = new PlainView(name, Query.readPlainQuery(tokens));
+      // Reports mistakes also in a view that nothing selects from.
+      new FromPlanner(
+              input,
+              new Dialect(defaultVersion, input.plan().timestampUnit()),
+              parameters,
+              functions)
+          .planPlainView(view, name);
+      source = input.addPlainView(view);
+    } catch (StackOverflowError error) {
+      throw createComplexityError(name, start);
+    }
+  }
+
+  /** JSqlParser recurses on chains of operators, and has no limit of its own. */
+  private static JobFileException createComplexityError(String viewName, Token start) {
+    return new JobFileException(start, "an expression of view " + viewName + " is too complex");
+  }
+
   private void readView(Token start) throws JobFileException {
     checkStageCount(views.size(), "views", start);
     DeclaredSource input = getSource(start);
@@ -266,8 +304,7 @@ public final class JobCompiler {
               loadFunctions(stored, start),
               dialect));
     } catch (StackOverflowError error) {
-      // JSqlParser recurses on chains of operators, and has no limit of its own.
-      throw new JobFileException(start, "an expression of view " + name + " is too complex");
+      throw createComplexityError(name, start);
     }
     long wordCount = views.stream().mapToLong(JobCompiler::countWordsPerEvent).sum();
     if (hasNewView && wordCount > MAX_WORDS_PER_EVENT) {
@@ -311,6 +348,7 @@ public final class JobCompiler {
   }
 
   private String declareName(String kind) throws JobFileException {
+    tokens.acceptKeywords("IF", "NOT", "EXISTS");
     Name name = tokens.readName("a " + kind + " name");
     if (!OBJECT_NAME.matcher(name.text()).matches()) {
       throw new JobFileException(

@@ -6,6 +6,8 @@ import static net.sf.jsqlparser.parser.CCJSqlParserConstants.ST_SEMICOLON;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import net.sf.jsqlparser.parser.CCJSqlParserTokenManager;
 import net.sf.jsqlparser.parser.SimpleCharStream;
 import net.sf.jsqlparser.parser.StringProvider;
@@ -24,6 +26,11 @@ final class JobLexer {
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  /** Matches a string, a quoted name, a comment, or a Unicode space outside of those. */
+  private static final Pattern QUOTED_TEXT_OR_SPACE =
+      Pattern.compile(
+          "(?s)'[^']*+'?|\"[^\"]*+\"?|`[^`]*+`?|--[^\r\n]*+|/\\*.*?(?:\\*/|\\z)|(?<space>[\\p{Zs}&&[^ ]])");
+
   private JobLexer() {}
 
   /** Returns the tokens of {@code jobText}, of which the last is EOF. */
@@ -35,7 +42,8 @@ final class JobLexer {
     if (jobText.indexOf(BACKSLASH_SUBSTITUTE) >= 0) {
       throw new JobFileException(1, 1, "the job file contains a NUL character; save it as UTF-8");
     }
-    String text = jobText.startsWith(BYTE_ORDER_MARK) ? jobText.substring(1) : jobText;
+    String text =
+        normalizeSpaces(jobText.startsWith(BYTE_ORDER_MARK) ? jobText.substring(1) : jobText);
     SimpleCharStream characters =
         new SimpleCharStream(new StringProvider(text.replace('\\', BACKSLASH_SUBSTITUTE) + " "));
     CCJSqlParserTokenManager lexer = new CCJSqlParserTokenManager(characters);
@@ -66,6 +74,18 @@ final class JobLexer {
         return tokens;
       }
     }
+  }
+
+  /** Text that is pasted from a web page often has no-break spaces between its tokens. */
+  private static String normalizeSpaces(String text) {
+    StringBuilder normalized = new StringBuilder(text);
+    Matcher matcher = QUOTED_TEXT_OR_SPACE.matcher(text);
+    while (matcher.find()) {
+      if (matcher.group("space") != null) {
+        normalized.setCharAt(matcher.start(), ' ');
+      }
+    }
+    return normalized.toString();
   }
 
   private static void checkBrackets(List<Token> tokens) throws JobFileException {

@@ -26,6 +26,16 @@ record Query(
 
   /** {@code retentionMillis} is the view's option, or zero. */
   static Query readQuery(TokenCursor tokens, long retentionMillis) throws JobFileException {
+    return readClauses(tokens, retentionMillis, true);
+  }
+
+  /** Reads the query of a {@link PlainView}, which has no window and no GROUP BY. */
+  static Query readPlainQuery(TokenCursor tokens) throws JobFileException {
+    return readClauses(tokens, 0, false);
+  }
+
+  private static Query readClauses(TokenCursor tokens, long retentionMillis, boolean isMaterialized)
+      throws JobFileException {
     refuseUnsupportedClause(tokens);
     tokens.expectKeyword("SELECT");
     refuseUnsupportedPrefix(tokens);
@@ -45,7 +55,10 @@ record Query(
     }
     Syntax where = tokens.acceptKeyword("WHERE") ? tokens.readExpression() : null;
     refuseUnsupportedClause(tokens);
-    List<Syntax> groupBy = readGroupBy(tokens);
+    if (!isMaterialized && (window != null || tokens.peekKeyword().equals("GROUP"))) {
+      throw tokens.createError("GROUP BY, TUMBLE and HOP need CREATE MATERIALIZED VIEW");
+    }
+    List<Syntax> groupBy = isMaterialized ? readGroupBy(tokens) : List.of();
     refuseUnsupportedClause(tokens);
     return new Query(items, table, qualifier, window, unnests, where, groupBy);
   }

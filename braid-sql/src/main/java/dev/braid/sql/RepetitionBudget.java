@@ -10,6 +10,8 @@ final class RepetitionBudget {
   private static final int MAX_NODE_COUNT = 20_000;
   private static final int CHARACTERS_PER_NODE = 32;
 
+  private static final int MAX_INLINED_DEPTH = 64;
+
   private int nodeCount;
 
   /** Accounts for one more copy of {@code expression}, and returns it. */
@@ -19,6 +21,23 @@ final class RepetitionBudget {
       throw syntax.createError("the view is too complex; simplify " + syntax.quoteText());
     }
     return expression;
+  }
+
+  /** Accounts for a reference to a column, which can stand for a whole expression. */
+  void inlineColumn(Expression value, Syntax reference) throws JobFileException {
+    repeatExpression(value, reference);
+    if (measureDepth(value) > MAX_INLINED_DEPTH) {
+      throw reference.createError(
+          "column %s is nested deeper than %s operations"
+              .formatted(reference.quoteText(), MAX_INLINED_DEPTH));
+    }
+  }
+
+  private static int measureDepth(Expression expression) {
+    return expression.listOperands().stream()
+        .mapToInt(operand -> 1 + measureDepth(operand))
+        .max()
+        .orElse(0);
   }
 
   private void countNodes(Expression expression) {

@@ -12,13 +12,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import net.sf.jsqlparser.parser.Token;
 
 /** Reads the column list of CREATE SOURCE. Each field of a ROW becomes a column. */
 final class SourceColumnReader {
   private static final int MAX_COLUMN_COUNT = 1024;
 
   /** The columns, and for each the type that its definition names in PostgreSQL. */
-  record ColumnList(List<SourceColumn> columns, Map<SourceColumn, PostgresType> postgresTypes) {}
+  record ColumnList(
+      List<SourceColumn> columns,
+      Map<SourceColumn, PostgresType> postgresTypes,
+      List<Query.Item> computedColumns) {}
 
   private sealed interface Type {}
 
@@ -32,6 +36,7 @@ final class SourceColumnReader {
 
   private final TokenCursor tokens;
   private final Map<SourceColumn, PostgresType> postgresTypes = new HashMap<>();
+  private final List<Query.Item> computedColumns = new ArrayList<>();
   private int columnCount;
 
   /** Whether the last token was {@code >>}, of which only the first half has been consumed. */
@@ -48,7 +53,11 @@ final class SourceColumnReader {
     reader
         .readFields(")", 0)
         .forEach((name, field) -> reader.addColumns(name, List.of(name), field, columns));
-    return new ColumnList(columns, reader.postgresTypes);
+    reader.skipComment();
+    if (columns.isEmpty()) {
+      throw tokens.createError("a source needs a column that is not computed");
+    }
+    return new ColumnList(columns, reader.postgresTypes, reader.computedColumns);
   }
 
   private Map<String, Definition> readFields(String closingBracket, int level)
@@ -59,17 +68,61 @@ final class SourceColumnReader {
       if (columnCount == MAX_COLUMN_COUNT) {
         throw tokens.createError("a source has at most " + MAX_COLUMN_COUNT + " columns");
       }
+      refuseConstraint();
       Name name = tokens.readName("a column name");
       if (!names.add(name.text())) {
         throw new JobFileException(
             name.position(), "column " + quoteText(name.text()) + " is declared twice");
       }
-      fields.put(name.text(), readDefinition(level));
+      if (level == 0 && tokens.acceptKeyword("AS")) {
+        readComputedColumn(name);
+      } else {
+        fields.put(name.text(), readDefinition(level));
+      }
+      refuseConstraint();
+      if (tokens.peekKeyword().equals("METADATA")) {
+        throw tokens.createError(
+            "a METADATA column is not supported; columns read only the record's value");
+      }
+      skipComment();
     } while (acceptKeyword(","));
     if (!acceptClosingBracket(closingBracket)) {
       throw tokens.createExpectationError("',' or " + quoteText(closingBracket));
     }
     return fields;
+  }
+
+  private void readComputedColumn(Name name) throws JobFileException {
+    columnCount++;
+    try {
+      computedColumns.add(new Query.Item(tokens.readExpression(), name));
+    } catch (StackOverflowError error) {
+      throw new JobFileException(
+          name.position(), "column " + quoteText(name.text()) + " is too complex");
+    }
+  }
+
+  private void refuseConstraint() throws JobFileException {
+    Token start = tokens.peekToken();
+    if (tokens.acceptKeywords("WATERMARK", "FOR")) {
+      throw new JobFileException(
+          start,
+          "WATERMARK FOR is not supported; remove it, because a window is published at once and counts late events until its retention ends");
+    }
+    if (tokens.acceptKeywords("PRIMARY", "KEY")) {
+      throw new JobFileException(
+          start,
+          "PRIMARY KEY is not supported; each record is an event, and replaces no earlier one");
+    }
+  }
+
+  private void skipComment() throws JobFileException {
+    if (acceptKeyword("COMMENT")) {
+      if (!tokens.peekKeyword().startsWith("'")) {
+        throw tokens.createExpectationError("a comment in single quotes");
+      }
+      tokens.readToken();
+    }
   }
 
   private Definition readDefinition(int level) throws JobFileException {
@@ -93,6 +146,7 @@ final class SourceColumnReader {
       }
       return new ArrayType(element);
     }
+    columnCount++;
     PostgresType postgresType = PostgresType.parseName(tokens.peekKeyword());
     return new ScalarType(DeclaredType.readType(tokens), postgresType);
   }

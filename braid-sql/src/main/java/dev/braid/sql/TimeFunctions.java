@@ -92,6 +92,19 @@ final class TimeFunctions {
         .withPostgresType(PostgresType.NUMERIC);
   }
 
+  /** Returns the milliseconds of an epoch number with {@code precision} digits for each second. */
+  static Expression convertEpoch(TypedExpression number, TypedExpression precision)
+      throws JobFileException {
+    long digitCount = precision.requireIntegerLiteral();
+    if (digitCount != 0 && digitCount != MILLISECOND_SCALE) {
+      throw precision
+          .syntax()
+          .createError("the precision must be 0 for seconds or 3 for milliseconds");
+    }
+    return Decimals.roundNumber(
+        number.requireNumber(), MILLISECOND_SCALE - (int) digitCount, DIVIDE_FLOOR);
+  }
+
   private static Expression computeWeekday(Expression time, int epochWeekday) {
     Expression day = applyConstant(DIVIDE_FLOOR, time, DAY_MILLIS);
     return applyConstant(MODULO, applyConstant(ADD, day, epochWeekday), 7);

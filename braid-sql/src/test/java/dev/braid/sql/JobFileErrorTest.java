@@ -100,7 +100,10 @@ class JobFileErrorTest {
           ^EXTRACT(TIMEZONE FROM t) = 1 | expected a field
           ^CAST(n AS FLOAT) = 1 | a floating-point sum depends on the order
           ^CAST(t AS BOOLEAN) | no CAST from TIMESTAMP to BOOLEAN
-          ^TRY_CAST(k AS BIGINT) = 1 | is not supported
+          ^SAFE_CAST(k AS BIGINT) = 1 | is not supported
+          DATE_FORMAT(t, ^'%Y-%m') = k | '%' is not supported in the pattern
+          DATE_FORMAT(t, ^'YYYY') = k | 'YYYY' is not supported in the pattern
+          TO_TIMESTAMP_LTZ(n, ^6) = t | the precision must be 0
           ^CAST(k AS TIMESTAMP FORMAT 'YYYY') = t | is not supported
           TRIM(^LEADING 'x' FROM k) = k | 'LEADING' is not supported
           STRPOS(k, ^k) = 1 | expected a string literal
@@ -121,7 +124,7 @@ class JobFileErrorTest {
           n ^// 2 | '//' is not SQL
           k = ^'open | never closed
           k = ^‘click’ | unexpected character U+2018
-          k =^\u00A0'x' | unexpected character U+00A0
+          k =^\u200B'x' | unexpected character U+200B
           b ^/* open | the comment is never closed
           n > ^${minimum} | a parameter must be inside quotes
           k = ^'${unset}' | pass --set unset=VALUE
@@ -139,7 +142,16 @@ class JobFileErrorTest {
           """
           ^ | a job needs a CREATE SOURCE
           ^DROP SOURCE s | expected CREATE
-          CREATE ^TABLE s (k VARCHAR) | expected SOURCE, FUNCTION, MATERIALIZED VIEW or SINK
+          CREATE ^INDEX s (k VARCHAR) | expected SOURCE, TABLE, FUNCTION, VIEW, MATERIALIZED VIEW or SINK
+          ^INSERT INTO o SELECT 1 | INSERT INTO is not supported
+          CREATE TABLE s (t TIMESTAMP, ^WATERMARK FOR t AS t) | WATERMARK FOR is not supported
+          CREATE TABLE s (k STRING, ^PRIMARY KEY (k) NOT ENFORCED) | PRIMARY KEY is not supported
+          CREATE TABLE s (t TIMESTAMP ^METADATA FROM 'timestamp') | a METADATA column is not supported
+          CREATE TABLE s (m ^MAP<STRING, STRING>) | type MAP is not supported
+          CREATE TABLE s (k STRING) WITH ('properties.group.id' = ^'g') | cannot start at a consumer group's offsets
+          CREATE TABLE s (k STRING) WITH ('scan.startup.mode' = ^'group-offsets') | but is 'group-offsets'
+          CREATE TABLE s (k STRING) WITH ('json.fail-on-missing-field' = ^'true') | must be 'false'
+          CREATE TABLE s (k STRING) WITH (^'properties.sasl.mechanism' = 'PLAIN') | belong to the nodes
           ^CREATE SINK o FROM v | the first statement must be CREATE SOURCE
           CREATE SOURCE s (k ^DOUBLE) | expected a type
           CREATE SOURCE s (k DECIMAL^) | needs a precision and a scale

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.UserCall.class, name = "user_call"),
   @JsonSubTypes.Type(value = Expression.ArrayElement.class, name = "array_element"),
   @JsonSubTypes.Type(value = Expression.Ordinal.class, name = "ordinal"),
+  @JsonSubTypes.Type(value = Expression.TryCast.class, name = "try_cast"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
   @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
 })
@@ -45,6 +46,13 @@ public sealed interface Expression {
   static boolean containsPart(Expression expression, Predicate<Expression> predicate) {
     return predicate.test(expression)
         || expression.listOperands().stream().anyMatch(operand -> containsPart(operand, predicate));
+  }
+
+  /** Returns the operands of nested ANDs, or else {@code condition} itself. */
+  static Stream<Expression> streamConjuncts(Expression condition) {
+    return condition instanceof And and
+        ? and.operands().stream().flatMap(Expression::streamConjuncts)
+        : Stream.of(condition);
   }
 
   /** An expression without operands. */
@@ -142,6 +150,14 @@ public sealed interface Expression {
     @Override
     public List<Expression> listOperands() {
       return operands;
+    }
+  }
+
+  /** The value of {@code cast}, or NULL if that fails. It fails only if {@code operand} does. */
+  record TryCast(Expression cast, Expression operand) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(cast, operand);
     }
   }
 

@@ -32,6 +32,9 @@ final class Node {
     if (!canFail) {
       return null;
     }
+    if (expression instanceof Expression.TryCast) {
+      return operands[1].findFailure();
+    }
     if (expression instanceof Expression.Case) {
       return findCaseFailure();
     }

@@ -2,7 +2,6 @@ package dev.braid.core.record;
 
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.ViewPlan;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one view's deltas for all rows that its UNNEST produces from the current record. */
@@ -28,7 +27,7 @@ final class UnnestedView {
     failureCheck = new FailureCheck(view, program);
     buffer = new DeltaBuffer(view.layout());
     recordConditions =
-        streamConjuncts(view.filter())
+        Expression.streamConjuncts(view.filter())
             .filter(
                 condition ->
                     !Expression.containsPart(condition, Expression.Ordinal.class::isInstance))
@@ -90,11 +89,5 @@ final class UnnestedView {
 
   void releaseArrays() {
     buffer.releaseArrays();
-  }
-
-  private static Stream<Expression> streamConjuncts(Expression condition) {
-    return condition instanceof Expression.And and
-        ? and.operands().stream().flatMap(UnnestedView::streamConjuncts)
-        : Stream.of(condition);
   }
 }
