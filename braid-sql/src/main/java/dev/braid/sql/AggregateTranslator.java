@@ -5,12 +5,14 @@ import static dev.braid.core.plan.ColumnType.VARCHAR;
 
 import dev.braid.core.accumulator.Accumulator;
 import dev.braid.core.accumulator.DistinctSketch;
+import dev.braid.core.accumulator.PercentileSketch;
 import dev.braid.core.accumulator.TextSelection;
 import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.Operation;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class AggregateTranslator {
   static final Set<String> NAMES =
       Set.of("COUNT", "SUM", "AVG", "MIN", "MAX", "LATEST", "APPROX_COUNT_DISTINCT");
+
+  /** A job can declare a function with one of these names, which then takes precedence. */
+  private static final Set<String> UNRESERVED_NAMES =
+      Set.of("MAX_BY", "MIN_BY", "APPROX_PERCENTILE");
+
+  private static final Set<String> BINARY_NAMES =
+      Set.of("LATEST", "MAX_BY", "MIN_BY", "APPROX_PERCENTILE");
 
   private final ExpressionTranslator records;
   private final RowBuilder row;
@@ -35,6 +44,10 @@ final class AggregateTranslator {
     this.functions = functions;
     this.records = records;
     this.row = row;
+  }
+
+  static boolean isBuiltIn(String name) {
+    return NAMES.contains(name) || UNRESERVED_NAMES.contains(name);
   }
 
   /** Returns null if {@code call} is a scalar function. */
@@ -54,10 +67,10 @@ final class AggregateTranslator {
               blob.resolveType());
       return new TypedExpression(result, blob.type(), blob.scale(), call.syntax());
     }
-    if (!NAMES.contains(call.name())) {
+    if (declared != null || !isBuiltIn(call.name())) {
       return null;
     }
-    int argumentCount = call.name().equals("LATEST") ? 2 : 1;
+    int argumentCount = BINARY_NAMES.contains(call.name()) ? 2 : 1;
     call.checkArgumentCount(argumentCount, argumentCount);
     Expression filter = records.translateCondition(call.filter());
     Syntax first = call.arguments().get(0);
@@ -79,7 +92,10 @@ final class AggregateTranslator {
             call.syntax());
       }
       case "APPROX_COUNT_DISTINCT" -> addDistinctCount(argument, filter, call.syntax());
-      default -> addSelection(call, argument, filter);
+      case "APPROX_PERCENTILE" -> addPercentile(call, argument.requireNumber(), filter);
+      case "MIN", "MAX" ->
+          addSelection(Function.valueOf(call.name()), argument, null, filter, call);
+      default -> addSelection(Function.LATEST, argument, translateOrder(call), filter, call);
     };
   }
 
@@ -130,21 +146,53 @@ final class AggregateTranslator {
         syntax);
   }
 
-  /** Adds MIN, MAX or LATEST, whose result is one of its arguments. */
-  private TypedExpression addSelection(Call call, TypedExpression argument, Expression filter)
+  private TypedExpression addPercentile(Call call, TypedExpression number, Expression filter)
       throws JobFileException {
-    Function function = Function.valueOf(call.name());
-    Expression time = null;
-    if (function == Function.LATEST) {
-      TypedExpression order = records.translateValue(call.arguments().get(1));
-      time = order.convertTo(order.type() == BIGINT ? BIGINT : ColumnType.TIMESTAMP);
+    TypedExpression fraction = records.translateValue(call.arguments().get(1)).requireNumber();
+    if (!(fraction.expression() instanceof Expression.NumberLiteral unscaled)
+        || unscaled.value() < 0
+        || BigDecimal.valueOf(unscaled.value(), fraction.scale()).compareTo(BigDecimal.ONE) > 0) {
+      throw fraction
+          .syntax()
+          .createError(
+              "expected a literal fraction from 0 to 1, but found "
+                  + fraction.syntax().quoteText());
     }
+    Expression result =
+        row.addBlob(
+            new PercentileSketch(unscaled.value(), fraction.scale()),
+            Expression.Call.of(Operation.SKETCH_PERCENTILE, number.expression()),
+            filter,
+            BIGINT);
+    return new TypedExpression(result, number.type(), number.scale(), call.syntax());
+  }
+
+  /** Returns the number whose maximum selects the result of LATEST, MAX_BY or MIN_BY. */
+  private Expression translateOrder(Call call) throws JobFileException {
+    TypedExpression order = records.translateValue(call.arguments().get(1));
+    Expression number =
+        order.type() == BIGINT || order.type() == ColumnType.DECIMAL
+            ? order.expression()
+            : order.convertTo(ColumnType.TIMESTAMP);
+    // Unlike the negation, the complement of every 64-bit number fits 64 bits.
+    return call.name().equals("MIN_BY")
+        ? Expression.Call.of(Operation.SUBTRACT, new Expression.NumberLiteral(-1), number)
+        : number;
+  }
+
+  /** Adds MIN, MAX or LATEST, whose result is one of its arguments. */
+  private TypedExpression addSelection(
+      Function function,
+      TypedExpression argument,
+      @Nullable Expression time,
+      Expression filter,
+      Call call) {
     if (argument.resolveType() == VARCHAR) {
       Expression blob =
           time == null
               ? Expression.Call.of(Operation.STORE_TEXT, argument.expression())
               : Expression.Call.of(Operation.STORE_TIMED_TEXT, argument.expression(), time);
-      Accumulator selection = new TextSelection(TextSelection.Order.valueOf(call.name()));
+      Accumulator selection = new TextSelection(TextSelection.Order.valueOf(function.name()));
       return new TypedExpression(
           row.addBlob(selection, blob, filter, VARCHAR), VARCHAR, call.syntax());
     }

@@ -183,8 +183,7 @@ final class ExpressionTranslator {
     }
     Syntax syntax = call.syntax();
     DeclaredFunction declared = functions.get(call.name());
-    if (AggregateTranslator.NAMES.contains(call.name())
-        || (declared != null && declared.isAggregate())) {
+    if (declared != null ? declared.isAggregate() : AggregateTranslator.isBuiltIn(call.name())) {
       throw syntax.createError(
           call.name() + " is allowed only in an output column, and not in another aggregate");
     }

@@ -202,7 +202,7 @@ final class ViewPlanner {
     if (call != null && call.name().equals("COALESCE")) {
       call = Call.parseCall(call.arguments().get(0));
     }
-    return call != null && AggregateTranslator.NAMES.contains(call.name())
+    return call != null && AggregateTranslator.isBuiltIn(call.name())
         ? call.name().toLowerCase(Locale.ROOT)
         : findColumnName(value);
   }

@@ -57,6 +57,7 @@ class JobFileErrorTest {
           SELECT k, SUM(^SUM(n)) FROM s GROUP BY k | SUM is allowed only in an output column
           SELECT k FROM s WHERE ^MAX(n) > 1 GROUP BY k | MAX is allowed only in an output column
           SELECT k, LATEST(n, ^k) FROM s GROUP BY k | expected a value of type TIMESTAMP
+          SELECT k, APPROX_PERCENTILE(n, ^95) FROM s GROUP BY k | a literal fraction from 0 to 1
           SELECT k, ^LATEST(n) FROM s GROUP BY k | LATEST takes 2 arguments, but got 1
           SELECT k, ^ABS(1) FILTER (WHERE b) AS a FROM s GROUP BY k | takes no FILTER
           SELECT k, ^SUM(n) + 1 FROM s GROUP BY k | needs a name

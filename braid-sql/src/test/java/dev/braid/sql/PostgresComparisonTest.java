@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dbraid.seed=N} and {@code -Dbraid.queries=N} search further. */
@@ -251,6 +252,30 @@ class PostgresComparisonTest {
             view.takeRows().stream()
                 .map(row -> normalizeRow(row.replaceFirst(",\"version\":\\d+", ""))))
         .hasSizeGreaterThan(3)
+        .containsExactlyInAnyOrderElementsOf(
+            expected.stream().map(PostgresComparisonTest::normalizeRow).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MAX_BY(k, p) | (ARRAY_AGG(k ORDER BY p DESC, k DESC) FILTER (WHERE (k, p) IS NOT NULL))[1]
+          MIN_BY(k, t) | (ARRAY_AGG(k ORDER BY t, k DESC) FILTER (WHERE (k, t) IS NOT NULL))[1]
+          MIN_BY(q, m) | (ARRAY_AGG(q ORDER BY m, q DESC) FILTER (WHERE (q, m) IS NOT NULL))[1]
+          APPROX_PERCENTILE(m % 128, 0.95) | PERCENTILE_DISC(0.95) WITHIN GROUP (ORDER BY m % 128)
+          APPROX_PERCENTILE(p % 1, 0.5) FILTER (WHERE b) | PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY p % 1) FILTER (WHERE b)
+          """)
+  void aggregateHasTheResultOfItsEquivalent(String aggregate, String equivalent) throws Exception {
+    String query = "SELECT b, %s AS c FROM s GROUP BY b";
+    LocalView view = compileQuery(query.formatted(aggregate));
+    RECORDS.forEach(record -> assertThat(view.addRecord(record)).isNull());
+
+    List<String> expected =
+        queryPostgres("SELECT row_to_json(v) FROM (" + query.formatted(equivalent) + ") v");
+
+    assertThat(view.takeRows().stream().map(row -> normalizeRow(row).subList(0, 2)))
         .containsExactlyInAnyOrderElementsOf(
             expected.stream().map(PostgresComparisonTest::normalizeRow).toList());
   }

@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = TextSelection.class, name = "text"),
   @JsonSubTypes.Type(value = DistinctSketch.class, name = "distinct"),
+  @JsonSubTypes.Type(value = PercentileSketch.class, name = "percentile"),
   @JsonSubTypes.Type(value = UserAccumulator.class, name = "user")
 })
-public sealed interface Accumulator permits TextSelection, DistinctSketch, UserAccumulator {
+public sealed interface Accumulator
+    permits TextSelection, DistinctSketch, PercentileSketch, UserAccumulator {
   /** Returns the state of the records of both blobs, which may be one of the two arrays. */
   byte[] mergeBlobs(byte[] left, byte[] right);
 

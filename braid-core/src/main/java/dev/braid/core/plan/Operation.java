@@ -73,7 +73,8 @@ public enum Operation {
   /** (text, time): the blob of LATEST. */
   STORE_TIMED_TEXT(Group.BLOB),
   SKETCH_TEXT(Group.BLOB),
-  SKETCH_NUMBER(Group.BLOB);
+  SKETCH_NUMBER(Group.BLOB),
+  SKETCH_PERCENTILE(Group.BLOB);
 
   /** The operations that one class implements. */
   public enum Group {

@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.accumulator.DistinctSketch;
+import dev.braid.core.accumulator.PercentileSketch;
 import dev.braid.core.accumulator.TextSelection;
 import dev.braid.core.plan.Operation;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ final class BlobOperator implements Operator {
       word.clear();
       word.writeLong(value.number);
       DistinctSketch.writeSketch(word.getArray(), 0, Long.BYTES, blob);
+    } else if (operation == Operation.SKETCH_PERCENTILE) {
+      PercentileSketch.writeSketch(value.number, blob);
     } else if (value.length > RecordLimits.MAX_STORED_TEXT_BYTES) {
       return OVERSIZED;
     } else {
