@@ -197,6 +197,7 @@ final class AggregateTranslator {
           row.addBlob(selection, blob, filter, VARCHAR), VARCHAR, call.syntax());
     }
     Expression result = row.addSelection(function, argument.expression(), time, filter);
+    dialect.timeZones().recordSelection(result, argument.expression());
     return new TypedExpression(result, argument.resolveType(), argument.scale(), call.syntax())
         .withPostgresType(argument.postgresType());
   }

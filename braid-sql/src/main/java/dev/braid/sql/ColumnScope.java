@@ -154,7 +154,10 @@ record ColumnScope(
       return coalesce.operands().stream().allMatch(this::isNullable)
           || Expression.containsPart(
               coalesce,
-              part -> part instanceof Expression.Call || part instanceof Expression.ArrayElement);
+              part ->
+                  part instanceof Expression.Call
+                      || part instanceof Expression.ArrayElement
+                      || part instanceof Expression.AtTimeZone);
     }
     return !(expression instanceof Expression.NumberLiteral
         || expression instanceof Expression.TextLiteral);

@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param languageVersion a {@link dev.braid.core.plan.ViewPlan#languageVersion}
  * @param timestampUnit that of the source when the view was created
  */
-record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit) {
+record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit, TimeZones timeZones) {
   static final int INITIAL_VERSION = 0;
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
   static final int POSTGRES_TIME_ROUNDING_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION + 1;
   static final int CURRENT_VERSION = ViewPlan.V4_RULES_LANGUAGE_VERSION;
+
+  /** Creates the dialect of a view that is not stored. */
+  Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit) {
+    this(languageVersion, timestampUnit, new TimeZones(null));
+  }
 
   /** Returns whether quotients and conversions to and from text follow PostgreSQL. */
   boolean hasPostgresConversions() {

@@ -20,6 +20,7 @@ import net.sf.jsqlparser.expression.ExtractExpression;
 import net.sf.jsqlparser.expression.IntervalExpression;
 import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.TimezoneExpression;
 import net.sf.jsqlparser.expression.WhenClause;
 import net.sf.jsqlparser.expression.operators.arithmetic.Concat;
 import net.sf.jsqlparser.schema.Column;
@@ -101,6 +102,16 @@ final class ExpressionTranslator {
                   syntax)
               .withPostgresType(result.postgresType())
           : result;
+    }
+    if (tree instanceof TimezoneExpression zoned && zoned.getTimezoneExpressions().size() == 1) {
+      Expression localTime =
+          dialect
+              .timeZones()
+              .convertTime(
+                  translateChild(syntax, zoned.getLeftExpression()),
+                  translateChild(syntax, zoned.getTimezoneExpressions().get(0)));
+      return new TypedExpression(
+          repetitions.repeatExpression(localTime, syntax), TIMESTAMP, syntax);
     }
     if (tree instanceof ExtractExpression extract) {
       Expression time = translateChild(syntax, extract.getExpression()).convertTo(TIMESTAMP);

@@ -58,6 +58,14 @@ final class FromPlanner {
             .createError(
                 "with a retention, the window's time must belong to the record, and not to an element of UNNEST");
       }
+      // Expiry compares event times with each other and with the wall clock (R13).
+      if (window.retentionMillis() > 0
+          && Expression.containsPart(window.time(), Expression.AtTimeZone.class::isInstance)) {
+        throw query
+            .window()
+            .time()
+            .createError("with a retention, the window's time cannot be a local time");
+      }
       scope = scope.withWindow(window);
     }
     List<UnnestPlan> unnests = new ArrayList<>(table.unnests);

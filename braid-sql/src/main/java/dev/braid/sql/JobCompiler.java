@@ -293,7 +293,10 @@ public final class JobCompiler {
     Dialect dialect =
         stored == null
             ? new Dialect(defaultVersion, input.plan().timestampUnit())
-            : new Dialect(stored.plan().languageVersion(), stored.source().timestampUnit());
+            : new Dialect(
+                stored.plan().languageVersion(),
+                stored.source().timestampUnit(),
+                new TimeZones(stored.plan()));
     try {
       views.add(
           ViewPlanner.planView(

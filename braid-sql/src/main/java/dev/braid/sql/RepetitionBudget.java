@@ -9,6 +9,7 @@ import dev.braid.core.plan.Expression;
 final class RepetitionBudget {
   private static final int MAX_NODE_COUNT = 20_000;
   private static final int CHARACTERS_PER_NODE = 32;
+  private static final int ZONE_CHARACTERS_PER_NODE = 64;
 
   private static final int MAX_INLINED_DEPTH = 64;
 
@@ -43,6 +44,9 @@ final class RepetitionBudget {
   private void countNodes(Expression expression) {
     if (expression instanceof Expression.TextLiteral text) {
       nodeCount += text.value().length() / CHARACTERS_PER_NODE;
+    }
+    if (expression instanceof Expression.AtTimeZone zoned) {
+      nodeCount += zoned.table().getEncodedRules().length() / ZONE_CHARACTERS_PER_NODE;
     }
     for (Expression operand : expression.listOperands()) {
       nodeCount++;

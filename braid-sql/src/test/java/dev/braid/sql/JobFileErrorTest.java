@@ -96,7 +96,8 @@ class JobFileErrorTest {
           ^t - t = 1 | expected a value of type BIGINT or DECIMAL, but 't' is TIMESTAMP
           t + ^INTERVAL '1' MONTH > t | no fixed length
           t > ^NOW() | function 'NOW' is not supported
-          ^t AT TIME ZONE 'CET' > t | is not supported
+          t AT TIME ZONE ^'CET' > t | is not the name of a zone
+          ^DATE_TRUNC('day', t AT TIME ZONE k) AT TIME ZONE k > t | already depends on a local time
           DATE_TRUNC(^'century', t) = t | expected a unit
           ^EXTRACT(TIMEZONE FROM t) = 1 | expected a field
           ^CAST(n AS FLOAT) = 1 | a floating-point sum depends on the order

@@ -280,6 +280,27 @@ class PostgresComparisonTest {
             expected.stream().map(PostgresComparisonTest::normalizeRow).toList());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Europe/Paris'",
+        "'asia/kathmandu'",
+        "(CASE WHEN b THEN 'Australia/Sydney' WHEN NOT b THEN 'America/St_Johns' END)"
+      })
+  void localTimesAreTheSame(String zone) throws Exception {
+    String value = "EXTRACT(EPOCH FROM DATE_TRUNC('second', %s AT TIME ZONE " + zone + "))";
+    LocalView view = compileQuery("SELECT " + value.formatted("t") + " AS c FROM s GROUP BY 1");
+    List<String> expected =
+        queryPostgres(
+            "SELECT evaluate(?, id) FROM s ORDER BY id", value.formatted("(t AT TIME ZONE 'UTC')"));
+    for (int id = 0; id < RECORD_COUNT; id++) {
+      assertThat(view.addRecord(RECORDS.get(id))).isNull();
+      assertThat(normalizeRow(view.takeRows().get(0)).get(0))
+          .as(RECORDS.get(id))
+          .isEqualTo(normalizeRow(expected.get(id)).get(0));
+    }
+  }
+
   private static LocalView compileQuery(String query) throws Exception {
     try {
       return new LocalView(SOURCE_COLUMNS, query);

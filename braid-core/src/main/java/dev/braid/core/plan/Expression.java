@@ -32,6 +32,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.ArrayElement.class, name = "array_element"),
   @JsonSubTypes.Type(value = Expression.Ordinal.class, name = "ordinal"),
   @JsonSubTypes.Type(value = Expression.TryCast.class, name = "try_cast"),
+  @JsonSubTypes.Type(value = Expression.AtTimeZone.class, name = "at_time_zone"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
   @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
 })
@@ -158,6 +159,14 @@ public sealed interface Expression {
     @Override
     public List<Expression> listOperands() {
       return List.of(cast, operand);
+    }
+  }
+
+  /** The time whose fields in UTC are those of {@code time} in {@code zone}. */
+  record AtTimeZone(Expression time, Expression zone, TimeZoneTable table) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(time, zone);
     }
   }
 

@@ -225,6 +225,9 @@ final class ExpressionProgram {
     if (expression instanceof Expression.IsNull) {
       return () -> result.setBoolean(operands[0].isNull);
     }
+    if (expression instanceof Expression.AtTimeZone zoned) {
+      return compileCall(new TimeZoneOperator(zoned.table(), operands, result), operands, node);
+    }
     if (expression instanceof Expression.TryCast) {
       return () -> result.copyFrom(operands[0]);
     }

@@ -24,6 +24,7 @@ final class Node {
         expression instanceof Expression.ColumnReference
             || expression instanceof Expression.Call
             || expression instanceof Expression.UserCall
+            || expression instanceof Expression.AtTimeZone
             || Arrays.stream(operands).anyMatch(operand -> operand.canFail);
   }
 

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
@@ -26,9 +28,10 @@ class ArraysIT {
 
   private static final String JOB_TEXT =
       """
-      CREATE SOURCE events (ts TIMESTAMP, lines ARRAY<ROW<item_id VARCHAR, quantity BIGINT>>)
+      CREATE SOURCE events (ts TIMESTAMP, zone VARCHAR, lines ARRAY<ROW<item_id VARCHAR, quantity BIGINT>>)
       WITH (bootstrap_servers = '${kafka}', topic = 'events');
-      CREATE MATERIALIZED VIEW items AS SELECT line.item_id, window_start, SUM(line.quantity) AS quantity
+      CREATE MATERIALIZED VIEW items AS SELECT line.item_id, window_start, SUM(line.quantity) AS quantity,
+        APPROX_PERCENTILE(line.quantity, 0.95), MIN_BY(ts AT TIME ZONE IFNULL(zone, 'Asia/Tokyo'), line.quantity)
       FROM HOP(events, ts, INTERVAL '1' HOUR, INTERVAL '2' HOUR) CROSS JOIN UNNEST(lines) AS line
       GROUP BY line.item_id, window_start;
       CREATE SINK results FROM items WITH (bootstrap_servers = '${kafka}', topic = 'item-hours');
@@ -66,6 +69,12 @@ class ArraysIT {
     Files.write(braid.directory().resolve("carts.jsonl"), carts);
     BraidScript.Result run = braid.runCommand("run", "carts.sql", "--input", "carts.jsonl");
     assertThat(parseLastTotals(run.expectSuccess().lines().toList())).isEqualTo(expectedTotals);
+    assertThat(new HashSet<>(topics.readLastValues("item-hours").values()))
+        .isEqualTo(
+            run.expectSuccess()
+                .replace("\"view\":\"items\",", "")
+                .lines()
+                .collect(Collectors.toSet()));
     assertThat(run.errors()).contains("rejected " + invalidCount + " of");
   }
 
