@@ -114,11 +114,3 @@ New jobs are refused without the permission for that reason.
 **Cost.** Each view group sends three small requests twice a second, in parallel with those for the offsets, in place of one to every broker. While a replica is silent, so does each
 round of offsets. The loss of the active controller now stops `complete_through` even if all brokers answer. In return, a recovery no longer waits for
 `min.insync.replicas` replicas.
-
-In single runs of `reproductions/kafka/silent-controller-stops-complete-through` on a busy machine, one of three combined nodes was paused:
-
-| Paused node | Kafka's failover | `complete_through` was stale for a further | Before this change |
-| --- | --- | --- | --- |
-| Not the active controller | 9.5 s | 1.0 s | Not run |
-| The active controller | 12.6 s | 19.6 s | 1.0 s |
-| The active controller, and a source and an owner restart | 10.8 s | 21.7 s | Not run |

@@ -24,3 +24,5 @@ A broker that lists a sentinel also lists the earlier ids of that partition. A l
 The leader change itself was never produced on real brokers. `reproductions/kafka/lost-response-refuses-submission` runs the new requests against one.
 
 **Cost.** A contended or repeated reservation that finds no other holder registers those ids once for each topic and cluster. That takes a few seconds, and Kafka keeps them for 7 days.
+
+**Replaced.** A [marker in the topic](../topic-reservations.md) has since replaced these ids and their tests, which closes what remained.

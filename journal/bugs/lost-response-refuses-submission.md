@@ -16,3 +16,5 @@ at most one of two succeeds.
 
 **Cost.** Two contenders can both lose, and then need a new topic. At first this fix also
 [trusted an incomplete list](leaderless-log-hides-reservation.md).
+
+**Replaced.** A [marker in the topic](../topic-reservations.md) has since replaced these ids and their tests, which closes what remained.

@@ -21,3 +21,5 @@ again (`reproductions/kafka/resubmission-with-empty-topics-times-out --no-delay`
 
 An exception for the holder would need proof that the topic never had a row. The offsets give none, since every start of a sink task adds a marker to a partition that is
 not empty, and Kafka deletes old markers and rows alike. A wrong proof would lower versions. A consumer group's offsets expire after 7 days too, and a sink needs no permission to change topic settings.
+
+**Replaced.** A [marker in the topic](../topic-reservations.md) has since replaced these ids and their tests, which closes what remained.

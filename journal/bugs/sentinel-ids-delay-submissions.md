@@ -12,3 +12,5 @@ An interrupted submission or a lost response had the same effect.
 **Test.** `reproductions/kafka/resubmission-with-empty-topics-times-out`, `repeated-submission-times-out` and `lost-response-delays-submission`.
 
 **Cost.** A log with more partitions can still hide a reservation. That case of `TopicReservationTest` is expected to fail.
+
+**Replaced.** A [marker in the topic](../topic-reservations.md) has since replaced these ids and their tests, which closes what remained.

@@ -29,13 +29,10 @@ import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.FinalizedVersionRange;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionDescription;
-import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -67,20 +64,6 @@ final class AdminSession implements TransactionalIds {
   private static final long CONNECT_TIMEOUT_MILLIS = 1000;
 
   private static final int RETRY_DELAY_MILLIS = 10;
-
-  /** The multiplier of {@link String#hashCode}. */
-  private static final int HASH_RADIX = 31;
-
-  /**
-   * Unregistered transactional ids with consecutive hash codes. Kafka assigns an id by its hash
-   * code, so they cover a transaction log of up to 961 partitions.
-   */
-  private static final List<String> PROBE_IDS =
-      IntStream.range(0, HASH_RADIX * HASH_RADIX)
-          .mapToObj(
-              index ->
-                  "braid-probe-%c%c".formatted('A' + index / HASH_RADIX, 'A' + index % HASH_RADIX))
-          .toList();
 
   private static final String PLAINTEXT_HINT =
       ". If it needs TLS or SASL, a --kafka-config file of the nodes must list these servers";
@@ -156,6 +139,10 @@ final class AdminSession implements TransactionalIds {
           "Cannot use topic '%s' at bootstrap_servers '%s': Braid needs the permission Describe on the Kafka cluster, to tell a partition's leader from a deposed one"
               .formatted(topicName, bootstrapServers));
     }
+  }
+
+  Optional<TopicDescription> findTopic(String topicId) throws TopicException {
+    return findTopic().filter(topic -> topic.topicId().toString().equals(topicId));
   }
 
   Optional<TopicDescription> findTopic() throws TopicException {
@@ -305,20 +292,6 @@ final class AdminSession implements TransactionalIds {
   public boolean tryCreateTransactionalId(String transactionalId) throws TopicException {
     return waitForResult(admin.fenceProducers(List.of(transactionalId)).epochId(transactionalId))
         == 0;
-  }
-
-  /**
-   * Kafka's list silently omits a transaction log partition without a leader, so each must answer
-   * before and after the request.
-   */
-  @Override
-  public List<String> listUnusedTransactionalIds() throws TopicException {
-    describeIds(PROBE_IDS, TIMEOUT_MILLIS);
-    ListTransactionsOptions options =
-        new ListTransactionsOptions().filterStates(List.of(TransactionState.EMPTY));
-    Collection<TransactionListing> listings = waitForResult(admin.listTransactions(options).all());
-    describeIds(PROBE_IDS, TIMEOUT_MILLIS);
-    return listings.stream().map(TransactionListing::transactionalId).toList();
   }
 
   void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {

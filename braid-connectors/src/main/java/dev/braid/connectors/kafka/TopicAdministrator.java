@@ -1,7 +1,6 @@
 package dev.braid.connectors.kafka;
 
 import dev.braid.base.runtime.LogPosition;
-import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.BrokerSupport;
 import dev.braid.connectors.kafka.topic.TopicReference;
@@ -13,6 +12,7 @@ import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -99,10 +99,7 @@ public final class TopicAdministrator {
   public String describeClusterId(String bootstrapServers, String topic, String topicId)
       throws TopicException {
     try (AdminSession session = openSession(bootstrapServers, topic)) {
-      if (session
-          .findTopic()
-          .filter(found -> found.topicId().toString().equals(topicId))
-          .isEmpty()) {
+      if (session.findTopic(topicId).isEmpty()) {
         throw TopicException.ofRefusal(
             "Kafka at %s has no topic '%s' with the id %s"
                 .formatted(bootstrapServers, topic, topicId));
@@ -185,7 +182,8 @@ public final class TopicAdministrator {
 
   /**
    * Returns the sink's topic. A missing one is created with the cleanup settings that its view
-   * needs, and with at least the replication of the topic of {@code source}.
+   * needs, and with at least the replication of the topic of {@code source}. Its start offsets are
+   * 0 if it has never had a record.
    *
    * @param defaultPartitionCount the number of partitions if the topic is created
    * @param maxTaskCount the number of sink tasks, unless the topic has fewer partitions
@@ -222,7 +220,9 @@ public final class TopicAdministrator {
 
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());
-      return new ResultTopic(topic.topicId().toString(), endOffsets, taskCount)
+      boolean isUnused = createReservation(session, sink, topic).isUnused(endOffsets);
+      List<Long> startOffsets = isUnused ? Collections.nCopies(endOffsets.size(), 0L) : endOffsets;
+      return new ResultTopic(topic.topicId().toString(), startOffsets, taskCount)
           .withOwnerStorage(storage)
           .withClusterId(session.getClusterId());
     }
@@ -357,11 +357,34 @@ public final class TopicAdministrator {
    */
   public boolean tryReserveResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
       throws TopicException {
-    ReservationIds ids = ReservationIds.ofTopic(topic, clusterId, storage);
-    try (AdminSession session =
-        bindToCluster(sink.bootstrapServers(), topic.clusterId())
-            .openSession(sink.bootstrapServers(), sink.topic())) {
-      return new TopicReservation(session, ids).tryReserveTopic();
+    try (AdminSession session = openSession(sink, topic)) {
+      TopicDescription description = session.findTopic(topic.topicId()).orElse(null);
+      if (description == null) {
+        throw new TopicException(
+            "A broker does not know result topic '%s' with the id %s"
+                .formatted(sink.topic(), topic.topicId()),
+            /* isTransient= */ true,
+            null);
+      }
+      TopicReservation reservation = createReservation(session, sink, description);
+      String ownerId = reservation.formatOwnerId(clusterId, storage);
+      if (isEmpty(session, description)
+          && !session.hasTransactionalId(reservation.formatEarlierLockId())) {
+        reservation.appendMarker(ownerId);
+      }
+      return reservation.isOwnedBy(ownerId);
+    }
+  }
+
+  /** Reserves a stored sink's topic if it is empty, as one of a release up to 0.4.1 can be. */
+  public void reserveStoredResultTopic(SinkPlan sink, ResultTopic topic, long clusterId)
+      throws TopicException {
+    try (AdminSession session = openSession(sink, topic)) {
+      TopicDescription description = session.findTopic(topic.topicId()).orElse(null);
+      if (description != null && isEmpty(session, description)) {
+        TopicReservation reservation = createReservation(session, sink, description);
+        reservation.appendMarker(reservation.formatOwnerId(clusterId, storage));
+      }
     }
   }
 
@@ -415,6 +438,24 @@ public final class TopicAdministrator {
               Math.min(offset, committed.getOrDefault(partition, startOffsets.get(partition))));
     }
     return lowestOffsets;
+  }
+
+  private static boolean isEmpty(AdminSession session, TopicDescription topic)
+      throws TopicException {
+    return TopicReservation.isEmpty(session.listOffsets(topic, OffsetSpec.latest()));
+  }
+
+  private TopicReservation createReservation(
+      AdminSession session, SinkPlan sink, TopicDescription topic) {
+    return new TopicReservation(
+        KafkaSettings.select(clientSettings, sink.bootstrapServers()),
+        new TopicReference(
+            sink.bootstrapServers(), sink.topic(), topic.topicId(), session.getClusterId()));
+  }
+
+  private AdminSession openSession(SinkPlan sink, ResultTopic topic) throws TopicException {
+    return bindToCluster(sink.bootstrapServers(), topic.clusterId())
+        .openSession(sink.bootstrapServers(), sink.topic());
   }
 
   private AdminSession openSession(String bootstrapServers, String topic) throws TopicException {

@@ -1,83 +1,87 @@
 package dev.braid.connectors.kafka;
 
-import dev.braid.connectors.kafka.claim.ReservationIds;
-import dev.braid.connectors.kafka.claim.TransactionalIds;
-import java.time.Duration;
+import dev.braid.connectors.kafka.client.ClientThread;
+import dev.braid.connectors.kafka.result.ReservationMarker;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 
-/**
- * Reserves a result topic. Each contender registers the lock, then its holder id, and then looks
- * for other holders, so at most one succeeds, and an interrupted attempt can be repeated. See
- * journal/bugs/lost-response-refuses-submission.md.
- */
-record TopicReservation(TransactionalIds session, ReservationIds ids) {
-  /** The time that the lock's first registrant gets for its holder id, so that not both lose. */
-  private static final Duration HOLDER_TIMEOUT = Duration.ofSeconds(2);
+/** Blocking requests about the {@link ReservationMarker} of one result topic. */
+record TopicReservation(KafkaSettings settings, TopicReference topic) {
+  /** Concurrent submissions to one cluster share a transactional id, and can fence each other. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
 
-  /** Limits the registrations that share one request timeout. */
-  private static final int REGISTRATION_BATCH_SIZE = 32;
-
-  /** Returns false if another cluster has reserved the topic. */
-  boolean tryReserveTopic() throws TopicException {
-    if (session.hasTransactionalId(ids.earlierReleaseHolderId())) {
-      return true;
-    }
-    // This is read first, so that a concurrent attempt of the same cluster causes no refusal.
-    boolean isDecided = session.hasTransactionalId(ids.formatDecisionId());
-    if (!session.hasTransactionalId(ids.holderId())) {
-      if (isDecided) {
-        return false;
-      }
-      if (!session.tryCreateTransactionalId(ids.lockId()) && waitForOtherHolder()) {
-        return false;
-      }
-      session.registerIds(List.of(ids.holderId()));
-    }
-    ProducerIdAndEpoch lock = session.describeIds(List.of(ids.lockId())).get(ids.lockId());
-    boolean isUncontended = lock != null && lock.epoch == 0;
-    if (!isUncontended && (hasOtherHolder() || hasOtherHolderInCompleteList())) {
-      return false;
-    }
-    session.registerIds(List.of(ids.formatDecisionId()));
-    return true;
-  }
-
-  private boolean waitForOtherHolder() throws TopicException {
-    if (hasOtherHolder()) {
-      return true;
-    }
-    Utils.sleep(HOLDER_TIMEOUT.toMillis());
-    return hasOtherHolder();
-  }
+  private static final long RETRY_DELAY_MILLIS = 300;
 
   /**
-   * Kafka's list silently omits a transaction log partition that changes its leader. A broker that
-   * lists a sentinel id also lists all earlier ids of that partition, and the sentinel ids are
-   * registered after the holder id. So a list with all of them has every earlier holder.
+   * Returns whether the topic, whose partitions have {@code endOffsets}, has never had a record.
    */
-  private boolean hasOtherHolderInCompleteList() throws TopicException {
-    List<String> sentinelIds = ids.listSentinelIds();
-    Set<String> existingIds = session.describeIds(sentinelIds).keySet();
-    List<String> missingIds = sentinelIds.stream().filter(id -> !existingIds.contains(id)).toList();
-    for (int index = 0; index < missingIds.size(); index += REGISTRATION_BATCH_SIZE) {
-      session.registerIds(
-          missingIds.subList(index, Math.min(index + REGISTRATION_BATCH_SIZE, missingIds.size())));
-    }
-    Set<String> listedIds = Set.copyOf(session.listUnusedTransactionalIds());
-    if (!listedIds.containsAll(sentinelIds)) {
-      throw new TopicException(
-          "Cannot verify the reservation %s, because Kafka's list of transactional ids is incomplete; repeat the request"
-              .formatted(ids.lockId()),
-          /* isTransient= */ true,
-          null);
-    }
-    return listedIds.stream().anyMatch(ids::isOtherHolderId);
+  boolean isUnused(List<Long> endOffsets) throws TopicException {
+    return isEmpty(endOffsets)
+        || (isEmpty(endOffsets.subList(1, endOffsets.size()))
+            && runRequest(ReservationMarker::findProducerId).isPresent());
   }
 
-  private boolean hasOtherHolder() throws TopicException {
-    return session.listUnusedTransactionalIds().stream().anyMatch(ids::isOtherHolderId);
+  /** Returns the transactional id with which releases up to 0.4.1 reserved the topic. */
+  String formatEarlierLockId() {
+    return "braid-reservation-" + topic.id();
+  }
+
+  /** The id names the store too, because a copy of the store has the same {@code clusterId}. */
+  String formatOwnerId(long clusterId, String storage) {
+    return "%s-%x-%x".formatted(formatEarlierLockId(), clusterId, storage.hashCode());
+  }
+
+  boolean isOwnedBy(String ownerId) throws TopicException {
+    return runRequest(marker -> marker.checkOwner(ownerId));
+  }
+
+  void appendMarker(String ownerId) throws TopicException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        runRequest(marker -> marker.appendMarker(ownerId));
+        return;
+      } catch (TopicException failure) {
+        boolean hasTimedOut = failure.getCause() instanceof RetriableException;
+        if (!failure.isTransient() || hasTimedOut || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw failure;
+        }
+        Utils.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  static boolean isEmpty(List<Long> endOffsets) {
+    return endOffsets.stream().allMatch(offset -> offset == 0);
+  }
+
+  private <T> T runRequest(Function<ReservationMarker, CompletableFuture<T>> request)
+      throws TopicException {
+    try (ClientThread thread = ClientThread.startThread(settings.getProperties())) {
+      ReservationMarker marker = new ReservationMarker(TopicClient.createClient(thread, topic));
+      return thread.submitOperation(() -> request.apply(marker)).get();
+    } catch (ExecutionException failure) {
+      throw translateFailure(Objects.requireNonNull(failure.getCause()));
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw translateFailure(interrupted);
+    }
+  }
+
+  private TopicException translateFailure(Throwable cause) {
+    return new TopicException(
+        "Cannot reserve result %s at bootstrap_servers '%s': %s"
+            .formatted(topic, topic.bootstrapServers(), cause.getMessage()),
+        /* isTransient= */ !(cause instanceof AuthorizationException
+            || cause instanceof AuthenticationException),
+        cause);
   }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.topic.TopicMetadata;
 import dev.braid.connectors.kafka.topic.TopicReference;
@@ -25,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,16 +84,14 @@ class DepartedBrokerIT {
       KafkaBroker departing = startBroker(addresses, 1);
       KafkaFixture.waitUntil(() -> fixture.admin.describeCluster().nodes().get().size() == 2);
       NewTopic log =
-          new NewTopic("__transaction_state", Map.of(0, List.of(0), 1, List.of(1)))
+          new NewTopic("__transaction_state", Map.of(0, List.of(1), 1, List.of(1)))
               .configs(Map.of("min.insync.replicas", "1"));
-      fixture.admin.createTopics(List.of(log)).all().get();
+      NewTopic results = new NewTopic("results", Map.of(0, List.of(0)));
+      fixture.admin.createTopics(List.of(log, results)).all().get();
       SinkPlan sink = fixture.createSinkPlan("results");
-      ResultTopic topic = new ResultTopic("topic-0", List.of(0L), 1);
-      ReservationIds holder = ReservationIds.ofTopic(topic, 2, fixture.administrator.getStorage());
-      assertThat(Utils.abs(holder.lockId().hashCode()) % 2).as("the lock's partition").isZero();
-      assertThat(Utils.abs(holder.holderId().hashCode()) % 2).as("the holder's partition").isOne();
-      // A reservation of an earlier release has no decision id, so only a list can reveal it.
-      fixture.admin.fenceProducers(List.of(holder.lockId(), holder.holderId())).all().get();
+      ResultTopic topic = fixture.prepareResultTopic("results", 1, 1);
+      // A reservation of an earlier release has no marker.
+      fixture.admin.fenceProducers(List.of("braid-reservation-" + topic.topicId())).all().get();
 
       departing.stop();
       KafkaFixture.waitUntil(() -> fixture.admin.describeCluster().nodes().get().size() == 1);

@@ -10,7 +10,6 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
-import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -95,31 +94,6 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
         .hasMessageContaining("offsets before 2 were deleted");
     assertThatThrownBy(() -> resolveStart(baseMillis + 86_400_000))
         .hasMessageContaining("is in the future");
-  }
-
-  @Test
-  void reservesAResultTopicForOneCluster() throws Exception {
-    SinkPlan sink = fixture.createSinkPlan(topic);
-    ResultTopic result = fixture.prepareResultTopic(topic, 1, 1);
-
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 1)).isTrue();
-      assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 2)).isFalse();
-      assertThat(
-              new TopicAdministrator(List.of(), "file:///copy")
-                  .tryReserveResultTopic(sink, result, 1))
-          .isFalse();
-    }
-  }
-
-  @Test
-  void completesAReservationThatWasInterruptedAfterItsLock() throws Exception {
-    SinkPlan sink = fixture.createSinkPlan(topic);
-    ResultTopic result = fixture.prepareResultTopic(topic, 1, 1);
-    fixture.admin.fenceProducers(List.of("braid-reservation-" + result.topicId())).all().get();
-
-    assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 1)).isTrue();
-    assertThat(fixture.administrator.tryReserveResultTopic(sink, result, 2)).isFalse();
   }
 
   @Test

@@ -5,7 +5,6 @@ import dev.braid.connectors.kafka.TopicException;
 import dev.braid.connectors.kafka.claim.ClaimIds;
 import dev.braid.connectors.kafka.claim.ClaimProtocol;
 import dev.braid.connectors.kafka.claim.ClaimProtocol.StoredClaim;
-import dev.braid.connectors.kafka.claim.ReservationIds;
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
@@ -29,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +48,8 @@ public final class TopicClaimKeeper implements AutoCloseable {
   /** {@code id} is null for a job of an earlier release that has not stored it yet. */
   private record KafkaCluster(String bootstrapServers, @Nullable String id) {}
 
-  private record ClaimedSink(KafkaCluster cluster, SinkPlan plan, StoredClaim stored) {}
+  private record ClaimedSink(
+      KafkaCluster cluster, SinkPlan plan, ResultTopic topic, StoredClaim stored) {}
 
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
@@ -59,6 +60,9 @@ public final class TopicClaimKeeper implements AutoCloseable {
 
   /** The claims whose next generation this coordinator has acquired, but not stored yet. */
   private final Set<StoredClaim> acquiredClaims = ConcurrentHashMap.newKeySet();
+
+  /** The topics whose reservation this coordinator has checked, or is checking. */
+  private final Set<String> reservedTopicIds = ConcurrentHashMap.newKeySet();
 
   public TopicClaimKeeper(
       String nodeId,
@@ -80,7 +84,10 @@ public final class TopicClaimKeeper implements AutoCloseable {
   }
 
   private void startMissingThreads() {
-    for (ClaimedSink sink : listSinks()) {
+    List<ClaimedSink> sinks = listSinks();
+    reservedTopicIds.retainAll(
+        sinks.stream().map(sink -> sink.topic().topicId()).collect(Collectors.toSet()));
+    for (ClaimedSink sink : sinks) {
       if (servedClusters.add(sink.cluster())) {
         threads.execute(() -> serveKafkaCluster(sink));
       }
@@ -112,6 +119,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
             }
           }
           claims.forEach(this::maybeRemoveRequiredOffsets);
+          startMissingReservations(cluster);
         }
         Thread.sleep(INTERVAL_MILLIS);
       }
@@ -127,6 +135,31 @@ public final class TopicClaimKeeper implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       servedClusters.remove(cluster);
+    }
+  }
+
+  private void startMissingReservations(KafkaCluster cluster) {
+    List<ClaimedSink> sinks = new ArrayList<>();
+    for (ClaimedSink sink : listSinks()) {
+      if (sink.cluster().equals(cluster)
+          && sink.stored().claim().isHeld()
+          && reservedTopicIds.add(sink.topic().topicId())) {
+        sinks.add(sink);
+      }
+    }
+    if (!sinks.isEmpty()) {
+      threads.execute(() -> sinks.forEach(this::reserveTopic));
+    }
+  }
+
+  private void reserveTopic(ClaimedSink sink) {
+    try {
+      topics.reserveStoredResultTopic(sink.plan(), sink.topic(), clusterState.get().getClusterId());
+    } catch (TopicException failure) {
+      LOG.debug("Cannot check the reservation of result topic {}", sink.plan().topic(), failure);
+      if (failure.isTransient()) {
+        reservedTopicIds.remove(sink.topic().topicId());
+      }
     }
   }
 
@@ -252,11 +285,11 @@ public final class TopicClaimKeeper implements AutoCloseable {
               new ClaimedSink(
                   new KafkaCluster(sink.bootstrapServers(), topic.clusterId()),
                   sink,
+                  topic,
                   new StoredClaim(
                       job.getId(),
                       index,
                       ClaimIds.ofSink(topology, index),
-                      ReservationIds.ofTopic(topic, state.getClusterId(), topics.getStorage()),
                       claim,
                       topic.ownerStorage() == null)));
         }

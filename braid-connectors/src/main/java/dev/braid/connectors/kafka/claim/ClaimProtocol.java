@@ -40,12 +40,7 @@ public final class ClaimProtocol {
    * @param isFromEarlierRelease whether a cluster that knows no claims may be writing the topic
    */
   public record StoredClaim(
-      int jobId,
-      int sinkIndex,
-      ClaimIds ids,
-      ReservationIds reservation,
-      TopicClaim claim,
-      boolean isFromEarlierRelease) {}
+      int jobId, int sinkIndex, ClaimIds ids, TopicClaim claim, boolean isFromEarlierRelease) {}
 
   /** The challenge that this coordinator has answered last, and the period in which it did. */
   private record Renewal(@Nullable ProducerIdAndEpoch challenge, long period) {}
@@ -87,11 +82,6 @@ public final class ClaimProtocol {
         unverifiedClaims.add(stored);
       } else if (!renewal.equals(renewals.put(stored, renewal))) {
         renewedIds.addAll(stored.ids().listLineageIds(stored.claim().generation()));
-        renewedIds.addAll(
-            List.of(
-                stored.reservation().lockId(),
-                stored.reservation().holderId(),
-                stored.reservation().formatDecisionId()));
       }
     }
     kafka.registerIds(renewedIds);

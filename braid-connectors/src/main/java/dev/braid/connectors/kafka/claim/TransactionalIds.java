@@ -21,9 +21,6 @@ public interface TransactionalIds extends AutoCloseable {
     return !describeIds(List.of(id)).isEmpty();
   }
 
-  /** Returns the ids that have never had a transaction. */
-  List<String> listUnusedTransactionalIds() throws TopicException;
-
   @Override
   void close();
 }

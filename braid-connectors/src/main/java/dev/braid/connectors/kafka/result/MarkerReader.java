@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
@@ -95,15 +96,26 @@ final class MarkerReader {
     throw new TimeoutException("The leader of " + description + " has not sent the commit marker");
   }
 
-  /** A {@code read_committed} fetch above the stable offset would return at once, without data. */
   private CompletableFuture<Void> sendRequest(Node leader, List<Integer> partitions) {
+    Map<Integer, Long> offsets = new HashMap<>();
+    partitions.forEach(
+        partition -> offsets.put(partition, requireNonNull(nextOffsets.get(partition))));
+    return fetchPartitions(client, leader, offsets, this::searchMarker);
+  }
+
+  /** A {@code read_committed} fetch above the stable offset would return at once, without data. */
+  static CompletableFuture<Void> fetchPartitions(
+      TopicClient client,
+      Node leader,
+      Map<Integer, Long> offsetsByPartition,
+      Consumer<PartitionData> onPartition) {
     Map<TopicPartition, FetchRequest.PartitionData> ranges = new HashMap<>();
-    for (int partition : partitions) {
+    for (int partition : offsetsByPartition.keySet()) {
       ranges.put(
           new TopicPartition(client.getTopic().name(), partition),
           new FetchRequest.PartitionData(
               client.getTopic().id(),
-              requireNonNull(nextOffsets.get(partition)),
+              requireNonNull(offsetsByPartition.get(partition)),
               FetchRequest.INVALID_LOG_START_OFFSET,
               MAX_PARTITION_BYTES,
               Optional.of(client.metadata().getPartition(partition).leaderEpoch())));
@@ -115,7 +127,7 @@ final class MarkerReader {
                 FetchRequest.CONSUMER_REPLICA_ID,
                 /* replicaEpoch= */ -1,
                 /* maxWait= */ LONG_POLL_MILLIS,
-                /* minBytes= */ MARKER_BYTES * partitions.size(),
+                /* minBytes= */ MARKER_BYTES * ranges.size(),
                 ranges)
             .isolationLevel(IsolationLevel.READ_UNCOMMITTED);
     return client
@@ -125,10 +137,7 @@ final class MarkerReader {
         .thenAccept(
             response -> {
               Futures.checkErrorCode(response.data().errorCode(), client.getTopic());
-              response
-                  .data()
-                  .responses()
-                  .forEach(topic -> topic.partitions().forEach(this::searchMarker));
+              response.data().responses().forEach(topic -> topic.partitions().forEach(onPartition));
             });
   }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 
 class ClaimProtocolTest {
   private static final ClaimIds IDS = new ClaimIds("claim");
-  private static final ReservationIds RESERVATION = new ReservationIds("lock", "holder", "old");
   private static final TopicClaim UNVERIFIED = TopicClaim.INITIAL.withState(State.UNVERIFIED);
 
   private final MemoryIds kafka = new MemoryIds();
@@ -80,15 +79,6 @@ class ClaimProtocolTest {
   }
 
   @Test
-  void holderRenewsTheTopicsReservationEveryHour() throws TopicException {
-    runRounds(2 * 3600 + 1, new Cluster(TopicClaim.INITIAL));
-
-    assertThat(kafka.epochs)
-        .containsEntry(RESERVATION.lockId(), 2)
-        .containsEntry(RESERVATION.holderId(), 2);
-  }
-
-  @Test
   void storeOfAnEarlierReleaseWaitsForTheAdoption() throws TopicException {
     Cluster cluster = new Cluster(UNVERIFIED);
     cluster.isFromEarlierRelease = true;
@@ -144,8 +134,7 @@ class ClaimProtocolTest {
 
     void decideClaim() throws TopicException {
       if (!claim.isLost() && claim.equals(decidedClaim)) {
-        var stored =
-            new ClaimProtocol.StoredClaim(1, 0, IDS, RESERVATION, claim, isFromEarlierRelease);
+        var stored = new ClaimProtocol.StoredClaim(1, 0, IDS, claim, isFromEarlierRelease);
         decidedClaim = protocol.runRound(List.of(stored)).getOrDefault(stored, claim);
       }
     }

@@ -2,7 +2,6 @@ package dev.braid.connectors.kafka.claim;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
@@ -10,12 +9,6 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 /** Kafka's transactional ids, in memory. */
 public final class MemoryIds implements TransactionalIds {
   public final Map<String, Integer> epochs = new HashMap<>();
-  public boolean isListIncomplete;
-
-  @Override
-  public List<String> listUnusedTransactionalIds() {
-    return isListIncomplete ? List.of() : List.copyOf(epochs.keySet());
-  }
 
   @Override
   public Map<String, ProducerIdAndEpoch> describeIds(Collection<String> ids) {

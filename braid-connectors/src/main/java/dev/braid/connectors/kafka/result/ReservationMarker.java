@@ -1,0 +1,88 @@
+package dev.braid.connectors.kafka.result;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.connectors.kafka.topic.LeaderRequests;
+import dev.braid.connectors.kafka.topic.TopicClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+
+/**
+ * The transaction marker at offset 0 of a result topic's partition 0. Its producer has reserved the
+ * topic. See journal/topic-reservations.md.
+ */
+public record ReservationMarker(TopicClient client) {
+  /** Yields the marker's producer id, if the partition has held nothing but markers. */
+  public CompletableFuture<Optional<Long>> findProducerId() {
+    List<PartitionData> responses = new ArrayList<>();
+    return repeatAttempt(
+            () ->
+                LeaderRequests.sendToLeaders(
+                    client,
+                    List.of(0),
+                    (leader, partitions) ->
+                        MarkerReader.fetchPartitions(
+                            client,
+                            leader,
+                            Map.of(0, 0L),
+                            data -> {
+                              if (data.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
+                                Futures.checkErrorCode(data.errorCode(), client.getTopic());
+                                responses.add(data);
+                              }
+                            })))
+        .thenApply(
+            ignored -> responses.stream().findFirst().flatMap(ReservationMarker::readProducerId));
+  }
+
+  /** Yields whether {@link #findProducerId} finds the producer of {@code transactionalId}. */
+  public CompletableFuture<Boolean> checkOwner(String transactionalId) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(client, transactionalId);
+    return findProducerId()
+        .thenCompose(
+            producerId ->
+                producerId.isEmpty()
+                    ? completedFuture(false)
+                    : repeatAttempt(coordinator::describeTransaction)
+                        .thenApply(
+                            state -> state.map(TransactionState::producerId).equals(producerId)));
+  }
+
+  /** Appends a marker of {@code transactionalId} to the partition. */
+  public CompletableFuture<?> appendMarker(String transactionalId) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(client, transactionalId);
+    TransactionProtocol protocol =
+        new TransactionProtocol(client, coordinator, new RecordClock(System::currentTimeMillis));
+    return repeatAttempt(() -> coordinator.initializeProducer(ProducerIdAndEpoch.NONE))
+        .thenCompose(producer -> protocol.commitEmptyTransaction(producer, Map.of(0, 0L)));
+  }
+
+  /** An offset that the response lacks, as after a compaction, may have been a row. */
+  private static Optional<Long> readProducerId(PartitionData data) {
+    List<Long> producerIds = new ArrayList<>();
+    for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
+      if (batch.isControlBatch()) {
+        producerIds.add(batch.producerId());
+      }
+    }
+    return producerIds.size() == data.highWatermark()
+        ? producerIds.stream().findFirst()
+        : Optional.empty();
+  }
+
+  private <T> CompletableFuture<T> repeatAttempt(Supplier<CompletableFuture<T>> attempt) {
+    return Retry.repeatAttempt(client.thread(), KafkaResultWriter.TIMEOUT, attempt);
+  }
+}

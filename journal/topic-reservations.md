@@ -1,0 +1,39 @@
+# Reserving a result topic
+
+## Problem
+
+Two clusters share only Kafka, and must not both accept a job for one empty result topic. The first design used transactional ids as locks. It
+[expired after 7 days](bugs/reservation-expires.md), and it searched for holders in a list that Kafka
+[can return incomplete](bugs/leaderless-log-hides-reservation.md). Four patches added a decision id, 961 probes and 50 sentinel ids, and left both faults.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| More sentinel ids | 961 of them [took 63 s](bugs/sentinel-ids-delay-submissions.md), and ids still expire. |
+| A topic setting, or a consumer group's offset | Neither has a compare-and-swap, both need optional permissions, and offsets expire. |
+| A record | Consumers would receive it. |
+| The sink's first marker | Tried earlier. It came after the submission, and refused the owner's own resubmission. |
+| **A marker from the submission** | Chosen. The partition's log orders the contenders, and its end offset never expires. |
+
+## The rule
+
+A submission that finds the topic empty commits a transaction without records to partition 0. Its transactional id names the topic, the cluster and the
+store. It then reads the partition from offset 0, and succeeds if the first marker has its producer id and every offset up to the end is a marker.
+That read is the proof which the earlier attempt lacked: a deleted or compacted offset may have been a row, so it causes a refusal.
+
+An abort marker counts too, so an interrupted attempt can be repeated. Each doubt ends in a refusal. That includes the owner's own resubmission after
+Kafka has expired its producer id, or after about 800 markers, which fill one fetch. Deleting the empty topic resolves it.
+
+## Earlier releases
+
+They refuse a topic with a marker, because its end offset is not 0. A new submission refuses an empty topic whose old lock id exists, which takes one
+lookup and no list. An upgraded coordinator appends a marker to each empty topic whose claim it holds, also for a cancelled job.
+Two simultaneous submissions of different releases can still both succeed, because the earlier release does not look at the topic again.
+
+## Cost
+
+A submission needs a leader for partition 0 and the permission `Write`, which only the sink needed before. It no longer needs a leader for every partition of the transaction log.
+A sink's start now also writes a marker to partition 0 of a topic without rows.
+
+`TopicReservationIT` replaces `TopicReservationTest`, whose ids in memory cannot represent a log.
