@@ -27,8 +27,18 @@ shows the second fix. `future-window-row-not-rewritten` keeps undoing the extens
 **Cost.** A topic can hold up to 25 more days of rows than its operator has configured. A retention below about 4 minutes is always extended. Each
 check takes one more Kafka request.
 
-## What remains
+## Third fix
 
-Kafka still deletes the row beyond that limit, without the permission `AlterConfigs`, or if the job or one of its owners is stopped when the
-extension is due. The first fix then applies. In the first two cases the job is also `degraded`, unless its owners do not know the age of their
-rows. `RetentionPlannerTest.retentionCoversAWindowInTheFarFuture` is expected to fail.
+The limit of 25 days is gone, because it traded a current row for disk space. A submission asks Kafka to validate the highest `retention.ms`, and is refused
+if it may not set that. Once an owner has been silent in two checks, the topic's first row counts as live, so the extension continues during its outage.
+Doing that from the first check on would change the topic's settings in ordinary recoveries.
+
+**Test.** `RetentionPlannerTest.retentionCoversAWindowInTheFarFuture` and `SecuredKafkaIT.expiringSinkNeedsAlterConfigsOrAnUnlimitedRetention`.
+
+**Cost.** One window in the far future stops all deletion in its topic, which then grows by one compacted row for each key and window.
+
+## Why the rest has no fix
+
+Kafka still deletes the row if no coordinator runs the job when the extension is due, or if a stored job lacks the permission. Only a change of `retention.ms`
+prevents that, and in both cases no process can make one. Writing the row again in advance would repeat its version. The row still exists in the job's state, so the first
+fix restores it. The promises assume that a result topic retains a key's last row.

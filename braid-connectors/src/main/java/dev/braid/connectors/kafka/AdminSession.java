@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
@@ -194,13 +195,23 @@ final class AdminSession implements TransactionalIds {
   }
 
   void alterSettings(Map<String, String> settings) throws TopicException {
+    alterSettings(settings, new AlterConfigsOptions());
+  }
+
+  /** Fails as {@link #alterSettings(Map)} would, but changes nothing. */
+  void validateSettings(Map<String, String> settings) throws TopicException {
+    alterSettings(settings, new AlterConfigsOptions().validateOnly(true));
+  }
+
+  private void alterSettings(Map<String, String> settings, AlterConfigsOptions options)
+      throws TopicException {
     List<AlterConfigOp> changes =
         settings.entrySet().stream()
             .map(entry -> new ConfigEntry(entry.getKey(), entry.getValue()))
             .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
             .toList();
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
-    waitForResult(admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
+    waitForResult(admin.incrementalAlterConfigs(Map.of(resource, changes), options).all());
   }
 
   /** Returns one offset for each partition of {@code topic}, in order. */

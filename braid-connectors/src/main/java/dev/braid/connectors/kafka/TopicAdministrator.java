@@ -243,6 +243,9 @@ public final class TopicAdministrator {
       if (!isChanged && settings.losesRows()) {
         throw TopicException.ofRefusal(settings.describeLoss(sink.topic()));
       }
+      if (!isChanged && settings.findRetentionMillis().isPresent()) {
+        checkRetentionIsExtensible(session, sink, settings.findRetentionMillis().get());
+      }
     }
   }
 
@@ -517,6 +520,20 @@ public final class TopicAdministrator {
     return firstMillis.getMin() >= 0
         && firstMillis.getMax() <= expiredThroughMillis
         && !hasLiveRowsThrough.test(firstMillis.getMax());
+  }
+
+  private static void checkRetentionIsExtensible(
+      AdminSession session, SinkPlan sink, long retentionMillis) throws TopicException {
+    try {
+      session.validateSettings(
+          Map.of(TopicConfig.RETENTION_MS_CONFIG, Long.toString(Long.MAX_VALUE)));
+    } catch (TopicException failure) {
+      throw failure.isTransient()
+          ? failure
+          : TopicException.ofRefusal(
+              "Result topic '%s' has retention.ms=%d, which the rows of unexpired windows can outlive, and Braid cannot raise it. Grant AlterConfigs on the topic, or set retention.ms=-1. %s"
+                  .formatted(sink.topic(), retentionMillis, failure.getMessage()));
+    }
   }
 
   /** Returns false if Kafka refuses the change, as it does without the permission AlterConfigs. */

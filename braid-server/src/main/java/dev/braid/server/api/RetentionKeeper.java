@@ -37,6 +37,9 @@ final class RetentionKeeper {
   /** The topics whose extension has waited for the state to hold their configured retention. */
   private final Set<String> dueTopicIds = ConcurrentHashMap.newKeySet();
 
+  /** When the first of the consecutive checks without the report of an owner ran. */
+  private final Map<String, Long> silenceStartMillisByTopicId = new ConcurrentHashMap<>();
+
   RetentionKeeper(CoordinatorAccess access, TopicAdministrator topics) {
     this.access = access;
     this.topics = topics;
@@ -58,16 +61,19 @@ final class RetentionKeeper {
   void retainTopics(Set<String> topicIds) {
     lossesByTopicId.keySet().retainAll(topicIds);
     dueTopicIds.retainAll(topicIds);
+    silenceStartMillisByTopicId.keySet().retainAll(topicIds);
   }
 
-  /** Without {@code oldestLiveRowMillis}, as during a recovery, the topic keeps its retention. */
+  /** {@code reportedMillis} is the write time of the oldest live row, unless an owner is silent. */
   void updateTopic(
       JobTopology job,
       int sinkIndex,
       TopicRetention stored,
       LiveRowOffsets sample,
-      Optional<Long> oldestLiveRowMillis)
+      Optional<Long> reportedMillis)
       throws TopicException {
+    Optional<Long> oldestLiveRowMillis =
+        resolveOldestLiveRowMillis(stored.topicId(), reportedMillis, sample.timeMillis());
     TopicRetention updated = RetentionPlanner.updateSample(stored, sample);
     if (sample.retentionMillis() == Long.MAX_VALUE) {
       lossesByTopicId.remove(stored.topicId());
@@ -77,6 +83,16 @@ final class RetentionKeeper {
     if (!updated.equals(stored)) {
       storeRetention(job, stored, updated);
     }
+  }
+
+  private Optional<Long> resolveOldestLiveRowMillis(
+      String topicId, Optional<Long> reportedMillis, long nowMillis) {
+    if (reportedMillis.isPresent()) {
+      silenceStartMillisByTopicId.remove(topicId);
+      return reportedMillis;
+    }
+    long startMillis = silenceStartMillisByTopicId.computeIfAbsent(topicId, id -> nowMillis);
+    return RetentionPlanner.assumeOldestLiveRowMillis(nowMillis - startMillis);
   }
 
   /**
@@ -116,7 +132,7 @@ final class RetentionKeeper {
             > LiveRowCheck.addExpiryMargin(window.sizeMillis() + window.retentionMillis())) {
       lossesByTopicId.put(
           stored.topicId(),
-          "Result topic '%s' has retention.ms=%d, which Braid cannot raise further, but rows of unexpired windows are up to %d ms old, so Kafka deletes them. It needs a higher retention.ms"
+          "Result topic '%s' has retention.ms=%d, which Braid cannot raise, but rows of unexpired windows are up to %d ms old, so Kafka deletes them. It needs a higher retention.ms"
               .formatted(sink.topic(), currentMillis, rowAgeMillis));
     } else {
       lossesByTopicId.remove(stored.topicId());

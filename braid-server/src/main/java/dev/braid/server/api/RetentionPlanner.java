@@ -2,6 +2,7 @@ package dev.braid.server.api;
 
 import dev.braid.connectors.kafka.LiveRowOffsets;
 import dev.braid.core.placement.TopicRetention;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -14,9 +15,6 @@ final class RetentionPlanner {
   /** About 2 minutes, which cover several checks. */
   private static final long MIN_EXTENSION_MILLIS = 1L << 17;
 
-  /** About 25 days. Without a limit, one window in the far future would stop all deletion. */
-  private static final long MAX_EXTENSION_MILLIS = 1L << 31;
-
   /** An outage of all coordinators may last a quarter of a row's age, up to this time. */
   private static final long MAX_MARGIN_MILLIS = TimeUnit.DAYS.toMillis(1);
 
@@ -28,7 +26,18 @@ final class RetentionPlanner {
    */
   private static final long MAX_STALE_SAMPLE_AGE_MILLIS = TimeUnit.SECONDS.toMillis(20);
 
+  /** Above the duration of an ordinary recovery, and below {@link #MIN_EXTENSION_MILLIS}. */
+  private static final long OWNER_TIMEOUT_MILLIS = 25_000;
+
   private RetentionPlanner() {}
+
+  /**
+   * Returns the write time to assume for the oldest live row after {@code silentMillis} without the
+   * report of an owner: none during a recovery, and then 0, because any row may be live.
+   */
+  static Optional<Long> assumeOldestLiveRowMillis(long silentMillis) {
+    return silentMillis < OWNER_TIMEOUT_MILLIS ? Optional.empty() : Optional.of(0L);
+  }
 
   /** Returns {@code currentMillis} without the extension that it may include. */
   static long findConfiguredMillis(TopicRetention stored, long currentMillis) {
@@ -36,8 +45,7 @@ final class RetentionPlanner {
     boolean isExtended =
         stored.configuredMillis() > 0
             && Long.bitCount(extensionMillis) == 1
-            && extensionMillis >= MIN_EXTENSION_MILLIS
-            && extensionMillis <= MAX_EXTENSION_MILLIS;
+            && extensionMillis >= MIN_EXTENSION_MILLIS;
     return isExtended ? stored.configuredMillis() : currentMillis;
   }
 
@@ -51,10 +59,7 @@ final class RetentionPlanner {
     if (missingMillis <= 0) {
       return configuredMillis;
     }
-    return configuredMillis
-        + Math.min(
-            MAX_EXTENSION_MILLIS,
-            Math.max(MIN_EXTENSION_MILLIS, 2 * Long.highestOneBit(missingMillis)));
+    return configuredMillis + Math.max(MIN_EXTENSION_MILLIS, 2 * Long.highestOneBit(missingMillis));
   }
 
   /**

@@ -16,10 +16,10 @@ class RetentionPlannerTest {
   private static final TopicRetention INITIAL = new TopicRetention("id", 0, 0, 0, List.of());
 
   @Test
-  void retentionStaysADayAheadOfTheOldestLiveRowUpToItsLimit() {
+  void retentionStaysADayAheadOfTheOldestLiveRow() {
     assertThat(RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 5 * DAY_MILLIS))
         .isEqualTo(WEEK_MILLIS);
-    for (int ageDays = 6; ageDays <= 30; ageDays++) {
+    for (int ageDays = 6; ageDays <= 900; ageDays++) {
       long retentionMillis =
           RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, ageDays * DAY_MILLIS);
       assertThat(retentionMillis).isGreaterThan((ageDays + 1) * DAY_MILLIS);
@@ -28,18 +28,19 @@ class RetentionPlannerTest {
                   INITIAL.withConfiguredMillis(WEEK_MILLIS), retentionMillis))
           .isEqualTo(WEEK_MILLIS);
     }
-    assertThat(RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 900 * DAY_MILLIS))
-        .isLessThan(32 * DAY_MILLIS);
   }
 
   @Test
   void retentionCoversAWindowInTheFarFuture() {
     long retentionMillis = RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, 40 * DAY_MILLIS);
 
-    expectFailure(
-        "A very old row of an unexpired window is deleted and repeated",
-        "retention.ms",
-        () -> assertThat(retentionMillis).as("retention.ms").isGreaterThan(40 * DAY_MILLIS));
+    assertThat(retentionMillis).as("retention.ms").isGreaterThan(40 * DAY_MILLIS);
+  }
+
+  @Test
+  void everyRowCountsAsLiveOnceAnOwnerIsSilentInTwoChecks() {
+    assertThat(RetentionPlanner.assumeOldestLiveRowMillis(0)).isEmpty();
+    assertThat(RetentionPlanner.assumeOldestLiveRowMillis(30_000)).contains(0L);
   }
 
   @Test

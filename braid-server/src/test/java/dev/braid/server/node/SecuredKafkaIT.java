@@ -199,6 +199,37 @@ class SecuredKafkaIT {
   }
 
   @Test
+  void expiringSinkNeedsAlterConfigsOrAnUnlimitedRetention() throws Exception {
+    String sql =
+        """
+        CREATE SOURCE events (shop VARCHAR, event_time TIMESTAMP) WITH (connector = 'kafka',
+          bootstrap_servers = '%1$s', topic = 'plain-windows');
+        CREATE MATERIALIZED VIEW minutes WITH (retention = '1 hour') AS
+          SELECT shop, window_start, window_end, COUNT(*) AS n
+          FROM TUMBLE(events, event_time, INTERVAL '1' MINUTE)
+          GROUP BY shop, window_start, window_end;
+        CREATE SINK results FROM minutes WITH (connector = 'kafka',
+          bootstrap_servers = '%1$s', topic = '%2$s');
+        """;
+    String address = addressesByListener.get("plain");
+    cluster.kafka.createTopic("plain-windows", 1);
+    cluster.kafka.createTopic("plain-results-unlimited", 1, Map.of("retention.ms", "-1"));
+
+    TestClient.Reply refusal =
+        client.post(
+            "/v1/jobs",
+            Map.of("name", "windows", "sql", sql.formatted(address, "plain-results-finite")));
+    TestClient.Reply acceptance =
+        client.post(
+            "/v1/jobs",
+            Map.of("name", "windows", "sql", sql.formatted(address, "plain-results-unlimited")));
+
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.text()).contains("Grant AlterConfigs");
+    assertThat(acceptance.status()).as(acceptance.text()).isEqualTo(201);
+  }
+
+  @Test
   void serverThatNoSettingsListGetsNoConnection() throws IOException {
     CountingJob job = new CountingJob(cluster, "unlisted");
     try (ServerSocket unlisted = new ServerSocket(0, 1, NetUtil.LOCALHOST4)) {
