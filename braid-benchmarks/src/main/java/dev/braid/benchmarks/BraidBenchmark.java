@@ -1,5 +1,6 @@
 package dev.braid.benchmarks;
 
+import dev.braid.benchmarks.stubs.StubClusterCommand;
 import dev.braid.benchmarks.combining.CombiningCommand;
 import dev.braid.benchmarks.engine.EngineOptions.Goal;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Spec;
       PlannedMovesCommand.class,
       LargeStateCommand.class,
       SoakCommand.class,
+      StubClusterCommand.class,
       StoreRequestsCommand.class,
       StoreComparisonCommand.class
     })

@@ -116,7 +116,8 @@ public record CpuAllocation(
             .anyMatch(directory -> Files.isExecutable(Path.of(directory, "taskset")));
   }
 
-  private static List<Integer> readAllowedCores(Path processDirectory) throws IOException {
+  /** Returns the cores on which the process or thread with this {@code /proc} directory may run. */
+  public static List<Integer> readAllowedCores(Path processDirectory) throws IOException {
     return Files.readAllLines(processDirectory.resolve("status")).stream()
         .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
         .flatMap(line -> parseCoreList(line.substring(ALLOWED_CORES_FIELD.length())).stream())

@@ -30,20 +30,13 @@ final class ClusterSampler {
   private static final String LAG = "braid_task_lag_offsets";
   private static final String CPU = "process_cpu_seconds_total";
 
-  /** One node's metrics, each summed over its labels. */
-  private record Sample(long nanos, Map<String, Double> values) {
-    double getValue(String metric) {
-      return values.getOrDefault(metric, 0.0);
-    }
-  }
-
-  private record Interval(URI node, Sample first, Sample last) {
+  private record Interval(URI node, MetricsSample first, MetricsSample last) {
     double getIncrease(String counter) {
-      return Math.max(0, last.getValue(counter) - first.getValue(counter));
+      return last.getIncreaseSince(first, counter);
     }
 
     double getRate(String counter) {
-      return getIncrease(counter) * 1e9 / (last.nanos() - first.nanos());
+      return last.getRateSince(first, counter);
     }
   }
 
@@ -58,7 +51,7 @@ final class ClusterSampler {
   private final List<URI> coordinators;
   private final ExecutorService requests = Executors.newFixedThreadPool(THREAD_COUNT);
   private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
-  private final Map<URI, Sample> lastSamples = new ConcurrentHashMap<>();
+  private final Map<URI, MetricsSample> lastSamples = new ConcurrentHashMap<>();
   private final Map<URI, Interval> intervals = new ConcurrentHashMap<>();
   private final Map<URI, Boolean> requestedNodes = new ConcurrentHashMap<>();
 
@@ -125,8 +118,8 @@ final class ClusterSampler {
 
   private void readSample(URI node) {
     try {
-      Sample sample = parseSample(client.getMetrics(node));
-      Sample previous = lastSamples.put(node, sample);
+      MetricsSample sample = MetricsSample.parseSample(client.getMetrics(node));
+      MetricsSample previous = lastSamples.put(node, sample);
       if (previous != null) {
         intervals.put(node, new Interval(node, previous, sample));
       }
@@ -135,20 +128,6 @@ final class ClusterSampler {
     } finally {
       requestedNodes.remove(node);
     }
-  }
-
-  private static Sample parseSample(String text) {
-    long nanos = System.nanoTime();
-    Map<String, Double> values = new HashMap<>();
-    text.lines()
-        .filter(line -> line.startsWith("braid_") || line.startsWith("process_"))
-        .forEach(
-            line ->
-                values.merge(
-                    line.split("[{ ]", 2)[0],
-                    Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
-                    Double::sum));
-    return new Sample(nanos, values);
   }
 
   private void printInterval(long intervalMillis) {

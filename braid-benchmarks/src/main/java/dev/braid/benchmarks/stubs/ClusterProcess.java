@@ -1,0 +1,42 @@
+package dev.braid.benchmarks.stubs;
+
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+/**
+ * A JVM of a {@link StubCluster}.
+ *
+ * @param id is short, because it starts the names of threads, of which Linux keeps 15 characters
+ */
+record ClusterProcess(String id, Role role, Process process, Path logFile) {
+  enum Role {
+    COORDINATOR("c", 2048, 4),
+    SOURCE_WORKER("s", 1024, 2),
+    OWNER_WORKER("o", 1024, 2),
+    STUBS("stubs-", 2048, 2);
+
+    final String idPrefix;
+    final int heapMebibytes;
+    final int processorCount;
+
+    Role(String idPrefix, int heapMebibytes, int processorCount) {
+      this.idPrefix = idPrefix;
+      this.heapMebibytes = heapMebibytes;
+      this.processorCount = processorCount;
+    }
+  }
+
+  /** Returns the log's lines from byte {@code offset} on. */
+Stream<String> readLog(long offset) {
+ try (InputStream input = Files.newInputStream(logFile)) {
+  input.skipNBytes(offset);
+  return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

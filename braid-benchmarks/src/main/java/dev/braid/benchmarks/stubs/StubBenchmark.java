@@ -1,0 +1,151 @@
+package dev.braid.benchmarks.stubs;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.CommandException;
+import java.time.Duration;
+import dev.braid.cli.load.EventGenerator;
+import java.util.HashMap;
+import java.time.Instant;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.load.KafkaEventWriter;
+import java.util.List;
+import dev.braid.cli.load.LoadRunner;
+import java.util.Map;
+import dev.braid.cli.pollenfeed.PollenfeedJob;
+import java.util.Set;
+import java.util.function.Supplier;
+import dev.braid.cli.client.TaskInfo;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import dev.braid.cli.pollenfeed.View;
+import dev.braid.cli.load.Workload;
+import java.util.LongSummaryStatistics;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+
+/** The phases of the benchmark, with the main job. Each returns its figures as text. */
+final class StubBenchmark {
+  private static final int STATUS_REQUEST_COUNT = 5;
+
+  /** A status costs the coordinator seconds of CPU time, so none is requested while it places. */
+  private static final Duration RECOVERY_POLL_DELAY = Duration.ofSeconds(3);
+
+  private final StubCluster cluster;
+  private final BraidClient client;
+  private final String kafka;
+  private final int parallelism;
+  private final Workload workload;
+  private long eventCount;
+  private boolean isExact;
+
+  StubBenchmark(StubCluster cluster, String kafka, int parallelism, Workload workload) {
+    this.cluster = cluster;
+    this.kafka = kafka;
+    this.parallelism = parallelism;
+    this.workload = workload;
+    client = cluster.getClient();
+  }
+
+  boolean isExact() {
+    return isExact;
+  }
+
+  String startJob() {
+    long startNanos = System.nanoTime();
+    JsonNode status = client.submitJob(PollenfeedJob.NAME, PollenfeedJob.readSql(), Map.of("kafka", kafka), parallelism);
+    // The list of jobs, unlike a job's status, asks no worker.
+    cluster.waitUntil("the job runs", () -> client.listJobs().findValuesAsText("state").contains("running"));
+    return "tasks=%s start_ms=%d".formatted(status.path("task_count"), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  /** Returns the real workers' numbers of tasks, and throws if a stub has a source. */
+  String checkPlacement() {
+    Map<String, Integer> taskCounts = new TreeMap<>();
+    List<TaskInfo> tasks = client.listTasks(PollenfeedJob.NAME);
+    for (TaskInfo task : tasks) {
+      if (isOnRealWorker(task)) {
+        taskCounts.merge(String.valueOf(task.worker()), 1, Integer::sum);
+      } else if (task.partition() != null) {
+        throw new CommandException(
+            "%s (epoch %d) is on %s, which reads no input: raise --source-workers or lower --partitions"
+                .formatted(task.id(), task.epoch(), task.worker()));
+      }
+    }
+    return "restarted_tasks=%d real_tasks=%s".formatted(tasks.stream().filter(task -> task.epoch() > 1).count(), taskCounts);
+  }
+
+  String writeLoad(Duration duration) throws InterruptedException {
+    LoadRunner runner =
+        LoadRunner.startLoad(
+            new EventGenerator(workload)::generateEvent,
+            workload.eventsPerSecond(),
+            Workload.countEvents(duration, workload.eventsPerSecond()),
+            KafkaEventWriter.openWriters(kafka, PollenfeedJob.INPUT_TOPIC, KafkaEventWriter.Partitioning.COMPRESSED_RANGES, KafkaEventWriter.getDefaultWriterCount()));
+    eventCount = runner.awaitCompletion();
+    return "events=%d producer_lag_ms=%d".formatted(eventCount, TimeUnit.NANOSECONDS.toMillis(runner.takeMaxLagNanos()));
+  }
+
+  String checkRows() {
+    String prefix = "aggregate-" + View.ITEMS.getViewName() + "-";
+    BitSet ownerIndexes = new BitSet();
+    client.listTasks(PollenfeedJob.NAME).stream()
+        .filter(task -> task.id().startsWith(prefix) && isOnRealWorker(task))
+        .forEach(task -> ownerIndexes.set(Integer.parseInt(task.id().substring(prefix.length()))));
+    OwnerCheck check = new OwnerCheck(new EventGenerator(workload), eventCount, ownerIndexes, parallelism);
+    int inexactCount = check.countInexactKeys(cluster.createClient(cluster.listProcesses(Role.OWNER_WORKER).get(0)));
+    isExact = check.countKeys() > 0 && inexactCount == 0;
+    return "%s keys=%d inexact_keys=%d".formatted(isExact ? "EXACT" : "FAILED", check.countKeys(), inexactCount);
+  }
+
+  String requestStatuses() {
+    List<Long> statusMillis = new ArrayList<>();
+    List<Long> listingMillis = new ArrayList<>();
+    List<String> completeness = new ArrayList<>();
+    for (int index = 0; index < STATUS_REQUEST_COUNT; index++) {
+      var unused = timeRequest(() -> client.getJob(PollenfeedJob.NAME), statusMillis);
+      JsonNode tasks = timeRequest(() -> client.getTasks(PollenfeedJob.NAME), listingMillis).path("tasks");
+      long completeCount = tasks.valueStream().filter(task -> !task.path("metrics").isEmpty()).count();
+      completeness.add(completeCount + "/" + tasks.size());
+    }
+    return "status_ms=%s listing_ms=%s tasks_with_metrics=%s".formatted(statusMillis, listingMillis, completeness).replace(", ", ",");
+  }
+
+  String loseRack() throws InterruptedException {
+    long killMillis = System.currentTimeMillis();
+    Set<String> workerIds = cluster.killRack();
+    Thread.sleep(RECOVERY_POLL_DELAY.toMillis());
+    Map<String, JsonNode> recoveries = new HashMap<>();
+    cluster.waitUntil(
+        "each worker of the lost rack has a recovery whose tasks are fenced",
+        () -> {
+          for (JsonNode recovery : client.getJob(PollenfeedJob.NAME).path("recoveries")) {
+            String workerId = recovery.path("worker").asText();
+            if (workerIds.contains(workerId) && getPhaseMillis(recovery, "fenced") >= killMillis) {
+              recoveries.put(workerId, recovery);
+            }
+          }
+          return recoveries.size() == workerIds.size();
+        });
+    LongSummaryStatistics placements = recoveries.values().stream().mapToLong(recovery -> getPhaseMillis(recovery, "placed")).summaryStatistics();
+    return "tasks=%d first_placed_ms=%d all_placed_ms=%d all_fenced_ms=%d"
+        .formatted(
+            recoveries.values().stream().flatMap(recovery -> recovery.path("tasks").valueStream()).distinct().count(),
+            placements.getMin() - killMillis, placements.getMax() - killMillis, recoveries.values().stream().mapToLong(recovery -> getPhaseMillis(recovery, "fenced") - killMillis).max().orElseThrow());
+  }
+
+  private boolean isOnRealWorker(TaskInfo task) {
+    return cluster.hasRole(task.worker(), Role.SOURCE_WORKER) || cluster.hasRole(task.worker(), Role.OWNER_WORKER);
+  }
+
+  private static long getPhaseMillis(JsonNode recovery, String phase) {
+    return Instant.parse(recovery.path("started_at").asText()).toEpochMilli() + recovery.path(phase + "_after_ms").asLong();
+  }
+
+  private static JsonNode timeRequest(Supplier<JsonNode> request, List<Long> durationsMillis) {
+    long startNanos = System.nanoTime();
+    JsonNode reply = request.get();
+    durationsMillis.add(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    return reply;
+  }
+}

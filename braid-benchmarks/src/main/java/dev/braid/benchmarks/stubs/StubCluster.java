@@ -1,0 +1,218 @@
+package dev.braid.benchmarks.stubs;
+
+import java.util.Objects;
+import dev.braid.cli.client.ApiException;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import dev.braid.cli.Braid;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.server.security.ClusterAuthority;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.braid.cli.CommandException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import dev.braid.cli.client.Credentials;
+import dev.braid.cli.Deadline;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import dev.braid.localminio.LocalMinio;
+import dev.braid.cli.cluster.LoopbackPorts;
+import java.util.Map;
+import dev.braid.benchmarks.scale.MetricsSample;
+import dev.braid.cli.cluster.NodeJvmOptions;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import dev.braid.server.security.Secret;
+import java.util.Set;
+import java.net.URI;
+import java.util.UUID;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+
+/** The processes of a cluster with TLS on loopback addresses. Closing it kills them. */
+final class StubCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private static final int COORDINATOR_COUNT = 3;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_STUBS_PER_PROCESS = 400;
+  private static final int MAX_SOCKETS_PER_PROCESS = 12_000;
+
+  /** Two listeners, and each coordinator's connections for control traffic and HTTP. */
+  private static final int BASE_SOCKETS_PER_STUB = 2 + 3 * COORDINATOR_COUNT;
+
+  private final StubClusterOptions options;
+  private final Path directory;
+  private final String storage;
+  private final List<String> nodeJvmOptions;
+  private final Map<String, String> secrets;
+  private final Credentials credentials;
+  private final int firstPort = LoopbackPorts.findFreeRange(2 * COORDINATOR_COUNT, Set.of());
+  private final BraidClient client;
+  private final List<ClusterProcess> processes = new CopyOnWriteArrayList<>();
+  private final Map<String, URI> urlsById = new HashMap<>();
+
+  /** Without {@code minio}, the object store is in {@code directory}. */
+  StubCluster(StubClusterOptions options, Path directory, @Nullable LocalMinio minio)
+      throws IOException, GeneralSecurityException {
+    this.options = options;
+    this.directory = directory;
+    nodeJvmOptions = new ArrayList<>(options.jvmOptions);
+    if (minio == null) {
+      storage = "file://" + Files.createDirectory(directory.resolve("store")).toRealPath();
+    } else {
+      storage = "s3://" + LocalMinio.BUCKET;
+      nodeJvmOptions.addAll(minio.listJvmOptions(minio.getEndpoint()));
+    }
+    String secret = UUID.randomUUID().toString();
+    String token = UUID.randomUUID().toString();
+    secrets = Map.of("BRAID_CLUSTER_SECRET", secret, "BRAID_ADMIN_TOKEN", token);
+    ClusterAuthority authority = new ClusterAuthority(Secret.parseList(secret, "the cluster secret").get(0));
+    Path caFile = Files.writeString(directory.resolve("ca.pem"), authority.formatCertificate());
+    credentials = new Credentials(null, caFile, Map.of("BRAID_TOKEN", token));
+    client = new BraidClient(List.of(URI.create("https://" + formatAddress(COORDINATOR_COUNT))), credentials);
+    try (InputStream input = NodeJvmOptions.class.getResourceAsStream("node-jvm.options")) {
+      Files.copy(input, directory.resolve("jvm.options"));
+    }
+  }
+
+  /** Returns once all workers are live. Placement gives the sources to those that register first. */
+  void startNodes() throws IOException {
+    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+      startNode(Role.COORDINATOR, index,
+          List.of("coordinator", "--listen=" + formatAddress(index), "--http-listen=" + formatAddress(COORDINATOR_COUNT + index)));
+    }
+    startWorkers(Role.SOURCE_WORKER, options.sourceWorkerCount);
+    waitForWorkers(options.sourceWorkerCount);
+    startWorkers(Role.OWNER_WORKER, options.ownerWorkerCount);
+    int socketsPerStub = BASE_SOCKETS_PER_STUB + options.sourceWorkerCount + options.ownerWorkerCount;
+    int stubsPerProcess = Math.min(MAX_STUBS_PER_PROCESS, MAX_SOCKETS_PER_PROCESS / socketsPerStub);
+    startStubs(0, StubProcess.WORKERS_PER_RACK);
+    for (int index = StubProcess.WORKERS_PER_RACK; index < options.countStubWorkers(); index += stubsPerProcess) {
+      startStubs(index, Math.min(stubsPerProcess, options.countStubWorkers() - index));
+    }
+    waitForWorkers(options.workerCount);
+    for (JsonNode node : client.getCluster().findParents("url")) {
+      urlsById.put(node.path("id").asText(), URI.create(node.path("url").asText()));
+    }
+  }
+
+  /** Returns a client of the first coordinator. */
+  BraidClient getClient() {
+    return client;
+  }
+
+  BraidClient createClient(ClusterProcess node) {
+    return new BraidClient(List.of(getUrl(node)), credentials);
+  }
+
+  MetricsSample readMetrics(ClusterProcess node) {
+    return MetricsSample.parseSample(client.getMetrics(getUrl(node)));
+  }
+
+  List<ClusterProcess> listProcesses() {
+    return List.copyOf(processes);
+  }
+
+  List<ClusterProcess> listProcesses(Role role) {
+    return processes.stream().filter(process -> process.role() == role).toList();
+  }
+
+  boolean hasRole(@Nullable String workerId, Role role) {
+    return listProcesses(role).stream().anyMatch(process -> process.id().equals(workerId));
+  }
+
+  /** Kills the process of the first rack's stubs, and returns their ids. */
+  Set<String> killRack() {
+    ClusterProcess rack = listProcesses(Role.STUBS).get(0);
+    processes.remove(rack);
+    rack.process().destroyForcibly();
+    return IntStream.range(0, StubProcess.WORKERS_PER_RACK).mapToObj(StubProcess::formatId).collect(Collectors.toSet());
+  }
+
+  /** Retries {@code condition} after a failed request, and throws as soon as a process exits. */
+  void waitUntil(String description, BooleanSupplier condition) {
+    Deadline deadline = new Deadline(TIMEOUT);
+    String lastFailure = "";
+    do {
+      for (ClusterProcess process : processes) {
+        if (!process.process().isAlive()) {
+          throw new CommandException(process.id() + " has exited; its log is " + process.logFile());
+        }
+      }
+      try {
+        if (condition.getAsBoolean()) {
+          return;
+        }
+      } catch (ApiException failure) {
+        lastFailure = ": " + failure.getMessage();
+      }
+    } while (deadline.waitForRetry(POLL_INTERVAL));
+    throw new CommandException("timeout after " + TIMEOUT + " while waiting until " + description + lastFailure);
+  }
+
+  @Override
+  public void close() {
+    processes.forEach(process -> process.process().destroyForcibly());
+    processes.forEach(process -> process.process().onExit().join());
+  }
+
+  private URI getUrl(ClusterProcess node) {
+    return Objects.requireNonNull(urlsById.get(node.id()));
+  }
+
+  private void waitForWorkers(int count) {
+    waitUntil(
+        count + " workers are live",
+        () -> Collections.frequency(client.getCluster().path("workers").findValuesAsText("state"), "live") == count);
+  }
+
+  private String formatAddress(int portIndex) {
+    return LoopbackPorts.HOST + ":" + (firstPort + portIndex);
+  }
+
+  private void startWorkers(Role role, int count) throws IOException {
+    String address = LoopbackPorts.HOST + ":0";
+    for (int index = 0; index < count; index++) {
+      startNode(role, index,
+          List.of("worker", "--listen=" + address, "--http-listen=" + address, "--threads=1", "--rack=" + role.idPrefix + index));
+    }
+  }
+
+  private void startNode(Role role, int index, List<String> command) throws IOException {
+    String id = role.idPrefix + index;
+    List<String> arguments = new ArrayList<>(nodeJvmOptions);
+    arguments.add(Braid.class.getName());
+    arguments.addAll(command);
+    arguments.addAll(List.of("--id=" + id, "--data-directory=" + directory.resolve(id)));
+    startJvm(id, role, arguments);
+  }
+
+  private void startStubs(int firstIndex, int count) throws IOException {
+    startJvm(Role.STUBS.idPrefix + firstIndex, Role.STUBS,
+        List.of(StubProcess.class.getName(), "--first-index=" + firstIndex, "--count=" + count));
+  }
+
+  private void startJvm(String id, Role role, List<String> arguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + directory.resolve("jvm.options"));
+    command.add("-Xmx" + role.heapMebibytes + "m");
+    command.add("-XX:ActiveProcessorCount=" + role.processorCount);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(arguments);
+    command.add("--storage=" + storage);
+    command.add(IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::formatAddress).collect(Collectors.joining(",", "--coordinators=", "")));
+    Path logFile = directory.resolve(id + ".log");
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("BRAID_"));
+    builder.environment().putAll(secrets);
+    processes.add(new ClusterProcess(id, role, builder.start(), logFile));
+  }
+}

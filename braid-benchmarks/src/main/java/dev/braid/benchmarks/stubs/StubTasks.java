@@ -1,0 +1,202 @@
+package dev.braid.benchmarks.stubs;
+
+import dev.braid.core.job.CheckpointRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import dev.braid.core.channel.DeltaStatus;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.job.Endpoint;
+import dev.braid.server.runtime.EventLoop;
+import java.util.concurrent.Executor;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.server.http.HttpException;
+import dev.braid.core.job.JobPlacement;
+import java.util.List;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.server.api.LocalTasks;
+import java.util.Map;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
+import java.util.Optional;
+import dev.braid.core.channel.Outbox;
+import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.PageResult;
+import dev.braid.core.read.ReadRequest;
+import dev.braid.core.read.ReadResult;
+import java.util.Set;
+import dev.braid.core.host.StopProgress;
+import dev.braid.core.channel.Subscription;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.load.TaskLoad;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.task.TaskSettings;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskStatistics;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import dev.braid.server.transport.Transport;
+/**
+ * The tasks of a {@link StubWorker}. They report the states of real tasks. Owners and partial tasks
+ * also subscribe to every source, at the product's intervals. All run on one event loop.
+ */
+final class StubTasks implements LocalTasks {
+  private static final TaskSettings SETTINGS = TaskSettings.DEFAULT;
+  private static final int CREDIT_BYTES = 1 << 30;
+  private static final long STATE_BYTES = 20 << 20;
+  private static final double LOOP_CORES = 0.002;
+  private static final double TOTAL_CORES = 0.004;
+
+  /** A stub decodes no reply, so it repeats a subscription once, for a source that started later. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The interval of a receiver in a job of 40,000 tasks. */
+  private static final long STATUS_INTERVAL_NANOS = 9 * SETTINGS.statusIntervalNanos();
+
+  private static final Map<TaskMetric, Long> METRICS =
+      Map.of(
+          TaskMetric.DELTAS_APPLIED, 123_456L,
+          TaskMetric.UNCONFIRMED_ROWS, 0L,
+          TaskMetric.SPLIT_ROWS, 0L,
+          TaskMetric.LOOP_MICROS, 123_456L,
+          TaskMetric.BACKGROUND_MICROS, 123_456L,
+          TaskMetric.CHECKPOINTS, 12L,
+          TaskMetric.CHECKPOINT_AGE_MILLIS, 12_345L,
+          TaskMetric.RESTORED_BYTES, 0L,
+          TaskMetric.RESTORE_PENDING_BYTES, 0L,
+          TaskMetric.STATE_BYTES, STATE_BYTES);
+
+  private final Outbox outbox;
+  private final EventLoop loop;
+  private final Transport transport;
+  private final Consumer<List<TaskReport>> reportListener;
+  private volatile List<TaskAssignment> tasks = List.of();
+  private List<JobPlacement> jobs = List.of();
+
+  StubTasks(String address, EventLoop loop, Transport transport, Consumer<List<TaskReport>> reportListener) {
+    this.loop = loop;
+    this.transport = transport;
+    this.reportListener = reportListener;
+    outbox = new Outbox(new Endpoint(address, 0));
+    scheduleAction(ThreadLocalRandom.current().nextLong(STATUS_INTERVAL_NANOS), this::repeatStatuses);
+  }
+
+  void applyAssignment(HostAssignment assignment) {
+    Set<TaskAssignment> previous = Set.copyOf(tasks);
+    tasks = assignment.tasks();
+    jobs = assignment.jobs();
+    List<TaskAssignment> changed = tasks.stream().filter(task -> !previous.contains(task)).toList();
+    if (changed.isEmpty()) {
+      return;
+    }
+    reportListener.accept(changed.stream().map(task -> createReport(task, CheckpointRecord.NONE)).toList());
+    sendStatuses(changed);
+    scheduleAction(RETRY_DELAY_NANOS, () -> sendStatuses(changed.stream().filter(tasks::contains).toList()));
+    changed.stream().filter(task -> task.task().kind() == TaskKind.AGGREGATE).forEach(this::scheduleCheckpointRecord);
+  }
+
+  /** Thread-safe. */
+  LoadMeasurement createLoadMeasurement() {
+    return LoadMeasurement.ofTasks(0, 1,
+        tasks.stream()
+            .map(task -> new TaskLoad(TaskPlacement.packKey(task.jobId(), task.task()), 0, LOOP_CORES, TOTAL_CORES, STATE_BYTES))
+            .toList());
+  }
+
+  @Override
+  public int getLoopCount() {
+    return 1;
+  }
+
+  @Override
+  public Executor getLoop(int loopIndex) {
+    return loop;
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request) {
+    return CompletableFuture.failedFuture(HttpException.ofUnavailable("a stub worker has no rows"));
+  }
+
+  @Override
+  public CompletableFuture<Optional<PageResult>> readPage(int loopIndex, PageRequest request) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> restartTask(int jobId, TaskId task, long holdNanos) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
+  public CompletableFuture<List<TaskStatistics>> collectStatistics() {
+    return loop.submitQuery(() ->
+        tasks.stream()
+            .map(task -> new TaskStatistics(task.jobId(), task.task(), task.epoch(), METRICS, List.of(), List.of()))
+            .toList());
+  }
+
+  /** An owner reports this record with its second checkpoint. Each takes one or two intervals. */
+  private void scheduleCheckpointRecord(TaskAssignment task) {
+    long intervalNanos = SETTINGS.checkpointIntervalNanos();
+    scheduleAction(
+        ThreadLocalRandom.current().nextLong(2 * intervalNanos, 4 * intervalNanos),
+        () -> {
+          if (tasks.contains(task)) {
+            reportListener.accept(List.of(createReport(task, CheckpointRecord.HAS_CHECKPOINTS)));
+          }
+        });
+  }
+
+  private TaskReport createReport(TaskAssignment task, CheckpointRecord checkpoints) {
+    TaskState state = task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING;
+    return new TaskReport(
+        task.jobId(), task.task(), task.epoch(),
+        task.isHandingOver() ? TaskState.STOPPED : state,
+        /* restoredBytes= */ 0, /* cause= */ null, Diagnosis.EXTERNAL, StopProgress.NONE,
+        findJob(task).map(job -> job.getTopology().results().size()).orElse(0),
+        /* needsHandover= */ false, checkpoints, List.of());
+  }
+
+  private Optional<JobPlacement> findJob(TaskAssignment task) {
+    return jobs.stream().filter(job -> job.getTopology().id() == task.jobId()).findAny();
+  }
+
+  private void repeatStatuses() {
+    sendStatuses(tasks);
+    scheduleAction(STATUS_INTERVAL_NANOS, this::repeatStatuses);
+  }
+
+  private void sendStatuses(List<TaskAssignment> receivers) {
+    for (TaskAssignment receiver : receivers) {
+      TaskKind kind = receiver.task().kind();
+      if (kind == TaskKind.AGGREGATE || kind == TaskKind.PARTIAL) {
+        findJob(receiver).ifPresent(job -> addStatuses(job, receiver));
+      }
+    }
+    outbox.flush((destination, packet) -> transport.sendPacket(destination.address(), destination.loop(), packet));
+  }
+
+  private void addStatuses(JobPlacement job, TaskAssignment receiver) {
+    MessageHeader header = new MessageHeader(MessageType.DELTA_STATUS, receiver.jobId(), receiver.task());
+    long subscriptionId = ((2L * receiver.epoch() + 1) << Integer.SIZE) + 1;
+    for (int partition = 0; partition < job.getTopology().countSources(); partition++) {
+      TaskId source = TaskId.ofSource(partition);
+      Endpoint endpoint = job.getEndpoint(source);
+      if (endpoint != null) {
+        outbox.addMessage(endpoint, header, source,
+            new DeltaStatus(
+                new Subscription(job.getEpoch(source), subscriptionId),
+                /* cursor= */ 0, /* leaderEpoch= */ -1, CREDIT_BYTES, /* retainedCursor= */ 0,
+                /* isRecovering= */ false, /* mayBeTruncated= */ false));
+      }
+    }
+  }
+
+  private void scheduleAction(long delayNanos, Runnable action) {
+    var unused = loop.getIoLoop().schedule(action, delayNanos, TimeUnit.NANOSECONDS);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.braid.benchmarks.stubs;
+
+import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlSettings;
+import dev.braid.server.runtime.EventLoop;
+import java.util.concurrent.Executor;
+import dev.braid.server.transport.Handshake;
+import dev.braid.core.health.HealthProber;
+import dev.braid.server.http.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import dev.braid.cli.cluster.LoopbackPorts;
+import dev.braid.server.api.NodeClient;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.server.security.NodeTls;
+import org.jspecify.annotations.Nullable;
+import dev.braid.server.http.Router;
+import java.util.concurrent.ScheduledFuture;
+import java.security.SecureRandom;
+import dev.braid.server.runtime.SocketAcceptor;
+import java.util.SplittableRandom;
+import dev.braid.server.http.StorageHeader;
+import dev.braid.state.store.StoreResources;
+import dev.braid.server.runtime.SystemClock;
+import dev.braid.core.host.TaskReport;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.TransportOwner;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.api.WorkerRoutes;
+/**
+ * A worker with the product's agent, transports, TLS and HTTP routes, whose tasks are {@link
+ * StubTasks}. Many of them share the threads of one {@link Resources}.
+ */
+final class StubWorker {
+  private static final long LOAD_REPORT_INTERVAL_MILLIS = 3000;
+
+  /** What a group of stub workers shares. {@code storage} is the store's normalized URI. */
+  record Resources(
+      List<String> coordinatorAddresses, String storage, EventLoop controlLoop, EventLoop dataLoop,
+      Executor executor, NodeTls tls, NodeClient client, StoreResources storeResources) {}
+
+  private final Resources resources;
+  private final String address;
+  private final WorkerAgent agent;
+  private final StubTasks tasks;
+  private @Nullable ScheduledFuture<?> scheduledStep;
+  private long scheduledStepNanos;
+
+  /** Binds two loopback ports, and registers with the coordinators. */
+  StubWorker(String id, String rack, Resources resources) throws IOException {
+    this.resources = resources;
+    EventLoop dataLoop = resources.dataLoop();
+    SocketAcceptor nodeAcceptor = SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+    SocketAcceptor httpAcceptor = SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+    address = formatAddress(nodeAcceptor);
+    Transport data = new Transport(dataLoop, resources.executor(), new TaskConnections(), resources.tls());
+    Transport control =
+        new Transport(resources.controlLoop(), resources.executor(), new ControlConnections(), resources.tls());
+    tasks = new StubTasks(address, dataLoop, data, this::reportTasks);
+    agent =
+        new WorkerAgent(
+            new ControlEnvironment(
+                SystemClock.INSTANCE,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                (destination, message) -> control.sendPacket(destination, 0, message),
+                ControlSettings.DEFAULT),
+            new NodeInfo(id, address, rack, "https://" + formatAddress(httpAcceptor)),
+            tasks.getLoopCount(),
+            resources.coordinatorAddresses(),
+            resources.storeResources(),
+            new StubProber(this::callAgent, data),
+            (loopIndex, assignment) -> dataLoop.execute(() -> tasks.applyAssignment(assignment)));
+    data.acceptConnections(nodeAcceptor);
+    Router router = new Router();
+    new WorkerRoutes(tasks, agent::getClusterState, resources.client(), resources.executor())
+        .addRoutes(router, agent::isCutOff);
+    router.setStorage(StorageHeader.ofStorage(resources.storage()));
+    HttpServer.startSecured(httpAcceptor, resources.tls(), List.of(dataLoop), router);
+    callAgent(this::scheduleLoadReports);
+  }
+
+  /** Thread-safe. */
+  boolean hasLease() {
+    return agent.isReady();
+  }
+
+  private static String formatAddress(SocketAcceptor acceptor) {
+    return LoopbackPorts.HOST + ":" + acceptor.getBoundAddress().getPort();
+  }
+
+  private void scheduleLoadReports() {
+    var unused =
+        resources.controlLoop().getIoLoop().scheduleWithFixedDelay(
+                () -> agent.reportLoad(tasks.createLoadMeasurement()),
+                ThreadLocalRandom.current().nextLong(LOAD_REPORT_INTERVAL_MILLIS),
+                LOAD_REPORT_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+  }
+
+  private void reportTasks(List<TaskReport> reports) {
+    callAgent(() -> reports.forEach(agent::handleTaskReport));
+  }
+
+  private void callAgent(Runnable call) {
+    resources.controlLoop().execute(() -> {
+      call.run();
+      stepAgent();
+    });
+  }
+
+  /** A loop has one state machine, which would step all agents for each message to one of them. */
+  private void stepAgent() {
+    long dueNanos = agent.step();
+    if (scheduledStep != null) {
+      if (scheduledStepNanos <= dueNanos) {
+        return;
+      }
+      scheduledStep.cancel(false);
+    }
+    scheduledStepNanos = dueNanos;
+    scheduledStep =
+        resources.controlLoop().getIoLoop().schedule(
+                () -> {
+                  scheduledStep = null;
+                  stepAgent();
+                },
+                Math.max(dueNanos, SystemClock.INSTANCE.getNanos()) - SystemClock.INSTANCE.getNanos(),
+                TimeUnit.NANOSECONDS);
+  }
+
+  private final class TaskConnections implements TransportOwner {
+    @Override
+    public Handshake createHandshake() {
+      String clusterId = Long.toHexString(agent.getClusterState().getClusterId());
+      return new Handshake(
+          "task traffic of the cluster %s on the storage %s".formatted(clusterId, resources.storage()), address);
+    }
+
+    @Override
+    public boolean deliverPacket(int stream, byte[] packet) {
+      return true;
+    }
+  }
+
+  private final class ControlConnections implements TransportOwner {
+    @Override
+    public Handshake createHandshake() {
+      return new Handshake("control traffic for the storage " + resources.storage(), address);
+    }
+
+    @Override
+    public boolean deliverPacket(int stream, byte[] packet) {
+      callAgent(() -> agent.handleMessage(packet));
+      return true;
+    }
+  }
+}
