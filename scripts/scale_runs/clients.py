@@ -12,9 +12,12 @@ from pathlib import Path
 from scale_runs.faults import PROCESS_SIGNALS, TASK_HOLD_SECONDS, Fault
 from scale_runs.inventory import format_node_id
 from scale_runs.options import Options
-from scale_runs.services import BIN_DIRECTORY, BROKER_PORT, Services
+from scale_runs.services import BIN_DIRECTORY, BROKER_PORT, STORAGE_URI, Services
 
-READER_COUNT = 4
+# The recorder stores every reply of each of its readers.
+RECORDER_READER_COUNT = 4
+# Only P3 or P4 is violated. Every other failure takes precedence.
+TIMING_EXIT_CODE = 3
 RECORDER_LEAD_SECONDS = 15
 
 
@@ -30,11 +33,12 @@ class Clients:
         self.coordinator_urls = ",".join(map(services.format_url, coordinators))
 
     def run_action(self) -> int:
-        """Runs this machine's parts of the action at once, and returns the highest exit code."""
+        """Runs this machine's parts of the action at once, and returns the worst exit code."""
         parts = self.list_parts()
         with ThreadPoolExecutor(max_workers=max(1, len(parts))) as executor:
             futures = [executor.submit(part) for part in parts]
-            return max((abs(future.result()) for future in futures), default=0)
+            exit_codes = [abs(future.result()) for future in futures]
+        return max(set(exit_codes) - {0, TIMING_EXIT_CODE} or exit_codes, default=0)
 
     def list_parts(self) -> list[Callable[[], int]]:
         action, host = self.options.action, self.options.host
@@ -42,6 +46,9 @@ class Clients:
         parts: list[Callable[[], int]] = []
         for role in self.inventory.list_roles(host):
             match role, action:
+                case "driver", "submit" if self.options.state_mb is not None:
+                    arguments = [*job, "--wait-for-restore"]
+                    parts.append(partial(self.run_scale_command, action, arguments))
                 case "driver", "submit" | "delete":
                     parts.append(partial(self.run_scale_command, action, job))
                 case "driver", "drain":
@@ -50,6 +57,8 @@ class Clients:
                     parts.append(self.measure_job)
                 case "producer", "run" | "produce":
                     parts.append(self.produce_load)
+                case "producer", "seed":
+                    parts.append(self.seed_state)
                 case "verifier", "run":
                     arguments = ["--job", self.options.name, *load]
                     parts.append(partial(self.run_scale_command, "verify", arguments))
@@ -68,11 +77,12 @@ class Clients:
         """Returns the workers that clients read through: the last ones that no fault hits."""
         targets = self.list_target_hosts(self.options.faults)
         workers = self.inventory.list_hosts("worker")
-        return [host for host in workers if host not in targets][-READER_COUNT:]
+        return [host for host in workers if host not in targets][-self.options.readers :]
 
     def format_job_arguments(self) -> list[str]:
         arguments = ["--coordinators", self.coordinator_urls, "--job", self.options.name]
         arguments += [f"--workers={self.inventory.count_workers()}"]
+        arguments += [f"--timeout={self.options.timeout}"]
         if self.options.parallelism is not None:
             arguments += [f"--parallelism={self.options.parallelism}"]
         return arguments
@@ -81,10 +91,12 @@ class Clients:
         arguments = ["--load", self.options.load, f"--start-at={self.options.start_at}"]
         if self.options.sellers is not None:
             arguments += [f"--sellers={self.options.sellers}"]
+        if self.options.state_mb is not None:
+            arguments += [f"--state-mb={self.options.state_mb}"]
         return arguments
 
     def run_program(self, program: str, subcommand: str, arguments: list[str]) -> int:
-        variables = {}
+        variables = self.services.get_store_variables()
         if self.services.has_tls:
             variables["BRAID_CA_FILE"] = str(self.services.certificate_file)
             variables["BRAID_TOKEN"] = os.environ["BRAID_ADMIN_TOKEN"]
@@ -107,6 +119,16 @@ class Clients:
         share = [f"--producer={hosts.index(self.options.host)}", f"--producers={len(hosts)}"]
         return self.run_scale_command("produce", self.format_load_arguments() + share)
 
+    def seed_state(self) -> int:
+        options = self.options
+        hosts = self.inventory.list_hosts("producer")
+        arguments = self.format_job_arguments()
+        arguments += [f"--seeder={hosts.index(options.host)}", f"--seeders={len(hosts)}"]
+        arguments += [f"--storage={STORAGE_URI}", f"--start-at={options.start_at}"]
+        arguments += [f"--state-mb={options.state_mb}"]
+        arguments += [f"--rack-state-mb={entry}" for entry in options.rack_state_mb]
+        return self.run_scale_command("seed", arguments)
+
     def measure_job(self) -> int:
         readers = ",".join(map(self.services.format_url, self.list_reader_hosts()))
         arguments = self.format_job_arguments() + self.format_load_arguments()
@@ -116,6 +138,9 @@ class Clients:
             for fault in self.options.faults
             if fault.kind in TASK_HOLD_SECONDS
         ]
+        faults = [fault for fault in self.options.faults if fault.kind not in TASK_HOLD_SECONDS]
+        arguments += [f"--fault-log={self.write_faults_file('host-faults', faults, None)}"]
+        arguments += [f"--clock-error={self.options.clock_error}"]
         if self.options.fault_log:
             arguments += [f"--fault-log={self.options.fault_log}"]
         return self.run_scale_command("measure", arguments)
@@ -126,7 +151,7 @@ class Clients:
         history_directory = str(self.services.data_directory / f"{options.name}-history")
         readers = ",".join(
             f"{format_node_id(host, 0)}={self.services.format_url(host)}"
-            for host in self.list_reader_hosts()
+            for host in self.list_reader_hosts()[-RECORDER_READER_COUNT:]
         )
         duration_seconds = options.get_load_seconds() + RECORDER_LEAD_SECONDS
         arguments = ["--dir", history_directory, f"--duration={duration_seconds}s"]
@@ -134,20 +159,21 @@ class Clients:
         arguments += ["--job", f"{options.name}-history", *options.record_option]
         self.sleep_until(-RECORDER_LEAD_SECONDS)
         exit_code = self.run_program("braid-blackbox", "record", arguments)
-        arguments = [history_directory, f"--faults={self.write_faults_file()}"]
+        faults_file = self.write_faults_file("faults", options.faults, options.fault_log)
+        arguments = [history_directory, f"--faults={faults_file}"]
         arguments += ["--clock-error", options.clock_error]
         return exit_code or self.run_program("braid-blackbox", "check", arguments)
 
-    def write_faults_file(self) -> Path:
-        """Writes the scheduled and the logged faults for `braid-blackbox check`."""
+    def write_faults_file(self, name: str, faults: list[Fault], fault_log: Path | None) -> Path:
+        """Writes `faults` and the lines of `fault_log` in the format of `braid-blackbox check`."""
         options = self.options
-        faults_file = options.output_directory / f"{options.name}-faults.jsonl"
+        faults_file = options.output_directory / f"{options.name}-{name}.jsonl"
         with open(faults_file, "w") as file:
-            for fault in options.faults:
+            for fault in faults:
                 window = fault.describe_window(self.inventory, options.start_at)
                 print(json.dumps(window), file=file)
-            if options.fault_log:
-                file.write(options.fault_log.read_text())
+            if fault_log:
+                file.write(fault_log.read_text())
         return faults_file
 
     def inject_fault(self, fault: Fault) -> int:

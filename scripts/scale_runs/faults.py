@@ -29,6 +29,7 @@ class Fault(NamedTuple):
             "start_ms": (start_epoch_seconds + self.second - lead) * 1000,
             "end_ms": (start_epoch_seconds + self.second + trail) * 1000,
             "workers": [worker for machine in machines for worker in machine.list_worker_ids()],
+            "kafka": any(machine.role == "broker" for machine in machines),
         }
 
 

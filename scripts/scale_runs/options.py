@@ -7,7 +7,7 @@ from pathlib import Path
 from scale_runs.faults import Fault, parse_fault
 from scale_runs.inventory import Inventory, read_inventory
 
-LOAD_ACTIONS = ("run", "produce", "drain")
+LOAD_ACTIONS = ("run", "produce", "drain", "report-threads")
 
 
 class Options(argparse.Namespace):
@@ -24,6 +24,10 @@ class Options(argparse.Namespace):
     parallelism: int | None
     sellers: int | None
     start_at: int
+    readers: int
+    state_mb: float | None
+    rack_state_mb: list[str]
+    timeout: str
     load: str
     faults: list[Fault]
     fault_log: Path | None
@@ -39,7 +43,7 @@ class Options(argparse.Namespace):
 def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
-    add("action", choices=("start", "submit", *LOAD_ACTIONS, "delete", "stop"))
+    add("action", choices=("start", "submit", "seed", *LOAD_ACTIONS, "delete", "stop"))
     add("--inventory", required=True, type=Path, dest="inventory_path", metavar="FILE")
     add("--host", required=True, help="this machine's name in the inventory")
     add("--data-directory", required=True, type=Path)
@@ -52,12 +56,16 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--parallelism", type=int, help="aggregate tasks for each view")
     add("--start-at", type=int, default=0, metavar="EPOCH_SECONDS", help="when the load starts")
     add("--sellers", type=int, help="the load's number of sellers, each with 20 items")
+    add("--state-mb", type=float, help="each owner's seeded state, from `seed` on")
+    add("--rack-state-mb", action="append", default=[], metavar="RACK=MB", help="for `seed`")
+    add("--readers", type=int, default=32, help="the number of hosts that the driver reads through")
+    add("--timeout", default="2m", help="for the workers, a start, a restore and the last rows")
     add("--load", default="", metavar="START:SECONDS:RATE,...")
     add("--faults", default="", dest="fault_list", metavar="SECOND:KIND:TARGET,...")
     add("--fault-log", type=Path, metavar="FILE", help="faults that you injected, read at the end")
     add("--measure-option", action="append", default=[], help="for `braid-scale measure`")
     add("--record-option", action="append", default=[], help="for `braid-blackbox record`")
-    add("--clock-error", default="50ms", help="for `braid-blackbox check`")
+    add("--clock-error", default="50ms", help="the largest difference between the clocks")
     return parser
 
 
@@ -73,6 +81,12 @@ def parse_options(description: str, arguments: list[str]) -> Options:
     has_load = re.fullmatch(r"\d+:\d+:\d+(,\d+:\d+:\d+)*", options.load)
     if options.action in LOAD_ACTIONS and not (options.start_at and has_load):
         parser.error(f"the action {options.action} needs --start-at and --load START:SECONDS:RATE")
+    if options.action == "seed" and not (options.start_at and options.state_mb is not None):
+        parser.error("the action seed needs --start-at and --state-mb")
+    if options.action == "seed" and not options.inventory.list_hosts("producer"):
+        parser.error("the action seed needs a producer in the inventory")
+    if options.readers < 1:
+        parser.error(f"--readers must be positive, but is {options.readers}")
     if not options.inventory.list_roles(options.host):
         parser.error(f"--host {options.host} is not in the inventory")
     return options

@@ -1,6 +1,5 @@
 package dev.braid.benchmarks;
 
-import dev.braid.benchmarks.stubs.StubClusterCommand;
 import dev.braid.benchmarks.combining.CombiningCommand;
 import dev.braid.benchmarks.engine.EngineOptions.Goal;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
@@ -13,6 +12,7 @@ import dev.braid.benchmarks.state.PlannedMovesCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
 import dev.braid.benchmarks.state.RecoveryCommand;
 import dev.braid.benchmarks.state.StoreRequestsCommand;
+import dev.braid.benchmarks.stubs.StubClusterCommand;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
 import dev.braid.cli.Braid;
 import dev.braid.cli.CommandException;

@@ -2,6 +2,7 @@ package dev.braid.benchmarks.scale;
 
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.pollenfeed.RowListener;
 import java.io.PrintWriter;
 import java.util.HashMap;
 import java.util.Locale;
@@ -52,6 +53,7 @@ final class DrainCommand implements Callable<Integer> {
     ResultCheck check = new ResultCheck(input.kafka, job.name, load.sellerCount);
     if (!check.verifyTopics(
         rows -> rows.countEvents(load.createGenerator()::generateEvent, load.countEvents()),
+        RowListener.NONE,
         output)) {
       return 1;
     }

@@ -5,6 +5,7 @@ import dev.braid.cli.load.Workload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
@@ -39,6 +40,11 @@ final class LoadOptions {
   @Option(names = "--seed", description = "Determines the events.")
   long seed = 1;
 
+  @Option(
+      names = "--state-mb",
+      description = "The option of `seed`. Pass it exactly if the job was seeded.")
+  @Nullable Double seededMegabytes;
+
   EventGenerator createGenerator() {
     return new EventGenerator(
         new Workload(
@@ -68,6 +74,10 @@ final class LoadOptions {
   /** Returns at {@code offset} after the start, on this machine's wall clock. */
   void sleepUntil(Duration offset) throws InterruptedException {
     TimeUnit.MILLISECONDS.sleep(getStartMillis() + offset.toMillis() - System.currentTimeMillis());
+  }
+
+  TrackedEvents createTrackedEvents(UniqueProbes probes, int partitionCount) {
+    return new TrackedEvents(probes.getSellerLimit(), getDurationSeconds(), partitionCount);
   }
 
   UniqueProbes createProbes(int partitionCount) {

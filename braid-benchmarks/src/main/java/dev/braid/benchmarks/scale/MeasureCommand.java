@@ -1,13 +1,12 @@
 package dev.braid.benchmarks.scale;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.benchmarks.scale.PromiseViolations.Promise;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
 import dev.braid.cli.CommandException;
-import dev.braid.cli.Deadline;
+import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.TaskInfo;
-import dev.braid.cli.load.EventWriter;
-import dev.braid.cli.load.KafkaEventWriter;
-import dev.braid.cli.load.LoadRunner;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -17,10 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,7 +29,8 @@ import picocli.CommandLine.Spec;
 /** {@code braid-scale measure}. */
 @Command(
     name = "measure",
-    description = "Times probes of the submitted job during the load, and reports each recovery.",
+    description =
+        "Times probes of the submitted job during the load, reports each recovery, and checks the promises P1 to P5.",
     showDefaultValues = true,
     sortOptions = false)
 final class MeasureCommand implements Callable<Integer> {
@@ -58,7 +58,17 @@ final class MeasureCommand implements Callable<Integer> {
       names = "--fault-log",
       paramLabel = "FILE",
       description = "Faults of other programs, as for braid-blackbox check. It is read at the end.")
-  private @Nullable Path faultLog;
+  private List<Path> faultLogs = new ArrayList<>();
+
+  @Option(
+      names = "--clock-error",
+      description = "The most by which a worker's wall clock differs from this machine's.")
+  private Duration clockError = Duration.ofMillis(50);
+
+  @Option(
+      names = "--status-interval",
+      description = "The period of the job's status, which has only the last 100 recoveries.")
+  private Duration statusInterval = Duration.ofSeconds(60);
 
   @Option(
       names = "--timed-partitions",
@@ -73,88 +83,100 @@ final class MeasureCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException, IOException {
-
     PrintWriter output = spec.commandLine().getOut();
     BraidClient client = job.createClient();
-    UniqueProbes probes = load.createProbes(input.partitionCount);
-    HotKeyProbes hotKeyProbes = new HotKeyProbes(load);
+    RecoveryCollector recoveries = new RecoveryCollector(System.currentTimeMillis());
+    TaskLayout initialTasks = new TaskLayout(client.listTasks(job.name));
+    PromiseViolations violations = new PromiseViolations();
+    ProbeRun run = new ProbeRun(input, load, job, violations, output);
     ClusterSampler sampler = new ClusterSampler(client, load.getStartMillis(), output);
-    ExecutorService executor = Executors.newCachedThreadPool();
+    ScheduledExecutorService executor = Executors.newScheduledThreadPool(1 + taskFaults.size());
+    List<LoggedFault> faults = new ArrayList<>();
+    boolean hasInjectedAll = true;
     try {
       sampler.startSampling(sampleInterval);
-      List<Future<?>> activities = new ArrayList<>();
-      for (Channel channel : List.of(Channel.SELLER_TOPIC, Channel.ITEM_TOPIC)) {
-        activities.add(
-            executor.submit(
-                new TopicProbeReader(probes, channel, input.kafka, job.name, timedPartitionCount)));
-      }
-      for (TaskFault fault : taskFaults) {
-        activities.add(
-            executor.submit(
-                () -> {
-                  load.sleepUntil(Duration.ofSeconds(fault.second()));
-                  fault.restartTask(new BraidClient(readers), job.name, hotKeyProbes.formatKey());
-                  return null;
-                }));
-      }
-      boolean hasSeenAllProbes = runProbes(probes, hotKeyProbes, activities, output);
-      sampler.stopSampling();
-      List<Incident> incidents =
-          Incident.listIncidents(
-              client.getJob(job.name).path("recoveries"),
-              faultLog == null ? List.of() : LoggedFault.readFaults(faultLog));
-      new ProbeReport(probes, hotKeyProbes, incidents, listTasks(client, output), sampler)
-          .printReport(output, load.getStartMillis(), warmUp);
-      if (!hasSeenAllProbes) {
-        throw new CommandException("some probes have not arrived after " + job.timeout);
-      }
-      for (Future<?> activity : activities) {
-        activity.get();
+      var unused =
+          executor.scheduleWithFixedDelay(
+              () -> pollStatus(client, recoveries, output),
+              statusInterval.toMillis(),
+              statusInterval.toMillis(),
+              TimeUnit.MILLISECONDS);
+      List<Future<LoggedFault>> injections =
+          taskFaults.stream()
+              .map(fault -> executor.submit(() -> injectFault(fault, run.hotKeyProbes.formatKey())))
+              .toList();
+      run.runProbes(
+          ReaderPool.forJob(job.name, readers),
+          initialTasks.getOwnerCount(),
+          timedPartitionCount,
+          clockError);
+      for (Future<LoggedFault> injection : injections) {
+        try {
+          faults.add(injection.get());
+        } catch (ExecutionException failure) {
+          output.println("a --task-fault has FAILED: " + failure.getCause());
+          hasInjectedAll = false;
+        }
       }
     } finally {
       sampler.stopSampling();
       executor.shutdownNow();
     }
-    return 0;
+    TaskLayout finalTasks = new TaskLayout(listFinalTasks(client, output));
+    recoveries.addStatus(client.getJob(job.name));
+    for (Path faultLog : faultLogs) {
+      faults.addAll(LoggedFault.readFaults(faultLog));
+    }
+    JsonNode entries = recoveries.listRecoveries();
+    new ProbeReport(
+            run.probes,
+            run.hotKeyProbes,
+            Incident.listIncidents(entries, faults),
+            finalTasks,
+            sampler)
+        .printReport(output, load.getStartMillis(), warmUp);
+    FaultChecker checker =
+        new FaultChecker(
+            faults,
+            entries.valueStream().map(TaskRecovery::parseRecovery).toList(),
+            finalTasks,
+            violations);
+    output.println(checker.checkRestarts(initialTasks));
+    for (Channel channel : Channel.values()) {
+      output.println(checker.checkDelays(run.probes, channel));
+    }
+    violations.printOutcomes(output, Promise.values());
+    return hasInjectedAll ? violations.getExitCode() : 1;
   }
 
-  /** Returns whether all probes have arrived and all {@code activities} have ended in time. */
-  private boolean runProbes(
-      UniqueProbes probes,
-      HotKeyProbes hotKeyProbes,
-      List<Future<?>> activities,
-      PrintWriter output)
-      throws InterruptedException, IOException {
-    EventWriter writer = probes.createWriter(input.openProbeWriter());
-    List<BraidClient> workers = readers.stream().map(url -> new BraidClient(List.of(url))).toList();
-    try (ProbeReader reader = new ProbeReader(probes, hotKeyProbes, job.name, workers);
-        KafkaEventWriter hotKeyWriter = input.openProbeWriter()) {
-      load.sleepUntil(Duration.ZERO);
-      reader.startPolling();
-      LoadRunner runner =
-          LoadRunner.startLoad(
-              probes::createEvent, UniqueProbes.PROBES_PER_SECOND, probes.size(), List.of(writer));
-      for (int second = 0; second < load.getDurationSeconds(); second++) {
-        load.sleepUntil(Duration.ofSeconds(second));
-        hotKeyProbes.writeRound(hotKeyWriter);
-      }
-      runner.awaitCompletion();
-      output.println("failed reads: " + reader.getFailedRequestCount());
-      return new Deadline(job.timeout)
-          .waitUntil(
-              () -> reader.hasSeenAllProbes() && activities.stream().allMatch(Future::isDone));
+  private LoggedFault injectFault(TaskFault fault, String hotKey) throws InterruptedException {
+    load.sleepUntil(Duration.ofSeconds(fault.second()));
+    return fault.restartTask(new BraidClient(readers), job.name, hotKey);
+  }
+
+  private void pollStatus(BraidClient client, RecoveryCollector recoveries, PrintWriter output) {
+    try {
+      recoveries.addStatus(client.getJob(job.name));
+    } catch (ApiException failure) {
+      output.println("a request for the job's status has failed: " + failure.getMessage());
     }
   }
 
-  private List<TaskInfo> listTasks(BraidClient client, PrintWriter output) {
+  /** Waits for the last recoveries. The check of P1 names each task that still does not run. */
+  private List<TaskInfo> listFinalTasks(BraidClient client, PrintWriter output) {
+    try {
+      job.waitUntil(
+          "all tasks run", () -> client.listTasks(job.name).stream().allMatch(TaskInfo::isRunning));
+    } catch (CommandException timeout) {
+      output.println(timeout.getMessage());
+    }
     long startMillis = System.currentTimeMillis();
     List<TaskInfo> tasks = client.listTasks(job.name);
     output.printf(
-        "the task listing took %d ms; %d of %d tasks have metrics, and %d have restarted%n",
+        "the task listing took %d ms; %d of %d tasks have metrics%n",
         System.currentTimeMillis() - startMillis,
         tasks.stream().filter(task -> !task.metrics().isEmpty()).count(),
-        tasks.size(),
-        tasks.stream().filter(task -> task.epoch() > 1).count());
+        tasks.size());
     return tasks;
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.benchmarks.scale;
 
 import java.util.HashMap;
 import java.util.Map;
+
 /** One node's {@code /metrics} at {@code nanos}, each summed over its labels. */
 public record MetricsSample(long nanos, Map<String, Double> values) {
   public static MetricsSample parseSample(String text) {
@@ -9,7 +10,12 @@ public record MetricsSample(long nanos, Map<String, Double> values) {
     Map<String, Double> values = new HashMap<>();
     text.lines()
         .filter(line -> line.startsWith("braid_") || line.startsWith("process_"))
-        .forEach(line -> values.merge(line.split("[{ ]", 2)[0], Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)), Double::sum));
+        .forEach(
+            line ->
+                values.merge(
+                    line.split("[{ ]", 2)[0],
+                    Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
+                    Double::sum));
     return new MetricsSample(nanos, values);
   }
 

@@ -2,11 +2,8 @@ package dev.braid.benchmarks.scale;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
-import dev.braid.cli.client.ApiException;
-import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.pollenfeed.Row;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,26 +18,18 @@ final class ProbeReader implements AutoCloseable {
   private static final int THREAD_COUNT = 8;
   private static final int MAX_BATCH_KEY_COUNT = 2000;
 
-  /** A recovering key delays its whole batch by this, which the other keys' times then include. */
-  private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
-
   private final UniqueProbes probes;
   private final HotKeyProbes hotKeyProbes;
-  private final String jobName;
-  private final List<BraidClient> workers;
+  private final ReaderPool readers;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(THREAD_COUNT + 1);
   private final AtomicInteger firstPendingProbe = new AtomicInteger();
   private final AtomicInteger nextPage = new AtomicInteger();
-  private final AtomicInteger pollCount = new AtomicInteger();
-  private final AtomicInteger failedRequestCount = new AtomicInteger();
 
-  ProbeReader(
-      UniqueProbes probes, HotKeyProbes hotKeyProbes, String jobName, List<BraidClient> workers) {
+  ProbeReader(UniqueProbes probes, HotKeyProbes hotKeyProbes, ReaderPool readers) {
     this.probes = probes;
     this.hotKeyProbes = hotKeyProbes;
-    this.jobName = jobName;
-    this.workers = workers;
+    this.readers = readers;
   }
 
   void startPolling() {
@@ -59,10 +48,6 @@ final class ProbeReader implements AutoCloseable {
 
   boolean hasSeenAllProbes() {
     return firstPendingProbe.get() == probes.size() && hotKeyProbes.haveAllArrived();
-  }
-
-  int getFailedRequestCount() {
-    return failedRequestCount.get();
   }
 
   @Override
@@ -97,13 +82,7 @@ final class ProbeReader implements AutoCloseable {
   }
 
   private List<KeyResult> readSellers(List<String> keys) {
-    BraidClient worker = workers.get(pollCount.getAndIncrement() % workers.size());
-    try {
-      return worker.getRows(jobName, Channel.HTTP.view.getViewName(), keys, READ_TIMEOUT);
-    } catch (ApiException failure) {
-      failedRequestCount.incrementAndGet();
-      return List.of();
-    }
+    return keys.isEmpty() ? List.of() : readers.readRows(Channel.HTTP.view, keys).results();
   }
 
   private List<Integer> listPendingProbes() {

@@ -2,16 +2,12 @@ package dev.braid.benchmarks.scale;
 
 import dev.braid.benchmarks.freshness.Percentiles;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
-import dev.braid.cli.client.TaskInfo;
-import dev.braid.cli.pollenfeed.View;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -29,24 +25,19 @@ final class ProbeReport {
   private final HotKeyProbes hotKeyProbes;
   private final List<Incident> incidents;
   private final ClusterSampler sampler;
-  private final Map<String, String> workersByTask = new HashMap<>();
-  private final int aggregateCount;
-  private final int sinkCount;
+  private final TaskLayout layout;
 
-  /** The job created its result topics, so each sink task has one partition. */
   ProbeReport(
       UniqueProbes probes,
       HotKeyProbes hotKeyProbes,
       List<Incident> incidents,
-      List<TaskInfo> tasks,
+      TaskLayout layout,
       ClusterSampler sampler) {
     this.probes = probes;
     this.hotKeyProbes = hotKeyProbes;
     this.sampler = sampler;
-    tasks.forEach(task -> workersByTask.put(task.id(), String.valueOf(task.worker())));
+    this.layout = layout;
     this.incidents = incidents;
-    aggregateCount = countTasksPerView(tasks, "aggregate");
-    sinkCount = countTasksPerView(tasks, "sink");
   }
 
   /** Prints p99/maximum in ms. The steady figures leave out the first {@code warmUp}. */
@@ -80,14 +71,15 @@ final class ProbeReport {
         Arrays.stream(selected)
             .filter(probe -> !isOnAnyPath(probe, Channel.HTTP))
             .boxed()
-            .max(Comparator.comparingLong(probe -> getDelayMillis(probe, Channel.HTTP)))
+            .max(Comparator.comparingLong(probe -> probes.getDelayMillis(probe, Channel.HTTP)))
+            .map(probe -> layout.listPath(probes, probe, Channel.HTTP))
             .map(
-                probe ->
-                    formatSource(probe)
-                        + " on "
-                        + workersByTask.get(formatSource(probe))
-                        + " to "
-                        + workersByTask.get(formatOwner(probe, Channel.HTTP.view)))
+                path ->
+                    "%s on %s to %s"
+                        .formatted(
+                            path.get(0),
+                            layout.getTask(path.get(0)).worker(),
+                            layout.getTask(path.get(1)).worker()))
             .orElse("-");
     output.printf(
         "from %d s, off all paths: %s, slowest from %s%n",
@@ -133,18 +125,13 @@ final class ProbeReport {
             Arrays.stream(selected)
                 .filter(probe -> probes.getArrivalMillis(probe, channel) != UniqueProbes.NEVER)
                 .filter(probe -> condition.test(probe, channel))
-                .mapToLong(probe -> getDelayMillis(probe, channel));
+                .mapToLong(probe -> probes.getDelayMillis(probe, channel));
     return "http=%s topic=%s"
         .formatted(
             formatTail(listDelayMillis.apply(Channel.HTTP)),
             formatTail(
                 Stream.of(Channel.SELLER_TOPIC, Channel.ITEM_TOPIC)
                     .flatMapToLong(listDelayMillis)));
-  }
-
-  private long getDelayMillis(int probe, Channel channel) {
-    return Math.max(
-        0, probes.getArrivalMillis(probe, channel) - probes.getAcknowledgementMillis(probe));
   }
 
   private static String formatTail(LongStream millis) {
@@ -163,23 +150,6 @@ final class ProbeReport {
 
   private boolean isOnPath(Set<String> tasks, int probe, Channel channel) {
 
-    String sink = channel.view == View.SELLERS ? "sink-seller_results-" : "sink-item_results-";
-    return tasks.contains(formatSource(probe))
-        || tasks.contains(formatOwner(probe, channel.view))
-        || (channel != Channel.HTTP
-            && tasks.contains(sink + probes.hashKey(probe, channel.view) % sinkCount));
-  }
-
-  private String formatSource(int probe) {
-    return "source-" + probes.getPartition(probe);
-  }
-
-  private String formatOwner(int probe, View view) {
-    return "aggregate-" + view.getViewName() + "-" + probes.hashKey(probe, view) % aggregateCount;
-  }
-
-  private static int countTasksPerView(List<TaskInfo> tasks, String kind) {
-    return (int) tasks.stream().filter(task -> task.kind().equals(kind)).count()
-        / View.values().length;
+    return layout.listPath(probes, probe, channel).stream().anyMatch(tasks::contains);
   }
 }

@@ -4,6 +4,7 @@ import dev.braid.cli.load.IdentifierFormat;
 import dev.braid.cli.pollenfeed.ExpectedRows;
 import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.ResultVerifier;
+import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.Verification;
 import dev.braid.cli.pollenfeed.Violations;
 import java.io.PrintWriter;
@@ -18,15 +19,12 @@ record ResultCheck(String kafka, String jobName, int sellerLimit) {
   }
 
   /** Prints the outcome, and returns whether every row is exact. */
-  boolean verifyTopics(InputCounter counter, PrintWriter output) throws InterruptedException {
+  boolean verifyTopics(InputCounter counter, RowListener listener, PrintWriter output)
+      throws InterruptedException {
     ExpectedRows expectedRows = new ExpectedRows(sellerLimit, IdentifierFormat.PREFIXED);
     try (ResultVerifier verifier =
         new ResultVerifier(
-            kafka,
-            JobInstance.ofName(jobName),
-            expectedRows,
-            new Violations(),
-            (view, key, row, arrivalNanos) -> {})) {
+            kafka, JobInstance.ofName(jobName), expectedRows, new Violations(), listener)) {
       counter.countInput(expectedRows);
       Verification verification = verifier.verifyResults(List.of());
       output.printf(

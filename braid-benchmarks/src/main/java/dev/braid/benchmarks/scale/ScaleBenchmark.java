@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
         "Loads and measures a running cluster. scripts/scale-run calls it on each machine.",
     subcommands = {
       SubmitCommand.class,
+      SeedCommand.class,
       ProduceCommand.class,
       MeasureCommand.class,
       VerifyCommand.class,

@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -72,11 +73,20 @@ final class ScaleJob {
                 "topic = '" + PollenfeedJob.INPUT_TOPIC + "'", "topic = '" + input.topic + "'");
     long startMillis = System.currentTimeMillis();
     JsonNode status = client.submitJob(name, sql, Map.of("kafka", input.kafka), parallelism);
-    waitUntil("the job runs", () -> isRunning(client));
+    waitForState(client, "running");
     output.printf(
         "%s tasks run on %d workers %d ms after the submission%n",
         status.path("task_count"), workerCount, System.currentTimeMillis() - startMillis);
     return startMillis;
+  }
+
+  Map<String, String> listRacksByWorker() {
+    Map<String, String> racks = new HashMap<>();
+    createClient()
+        .getCluster()
+        .path("workers")
+        .forEach(worker -> racks.put(worker.path("id").asText(), worker.path("rack").asText()));
+    return racks;
   }
 
   void deleteJob(InputOptions input) throws InterruptedException, ExecutionException {
@@ -106,13 +116,17 @@ final class ScaleJob {
         "timeout after " + timeout + " while waiting until " + description + lastFailure);
   }
 
+  void waitForState(BraidClient client, String state) {
+    waitUntil("the job is " + state, () -> hasState(client, state));
+  }
+
   /** The list of jobs, unlike a job's status, asks no worker. */
-  private boolean isRunning(BraidClient client) {
+  private boolean hasState(BraidClient client, String state) {
     return client
         .listJobs()
         .path("jobs")
         .valueStream()
         .filter(job -> job.path("name").asText().equals(name))
-        .anyMatch(job -> job.path("state").asText().equals("running"));
+        .anyMatch(job -> job.path("state").asText().equals(state));
   }
 }

@@ -5,6 +5,7 @@ import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.KeyPath;
 import dev.braid.cli.pollenfeed.View;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Supplier;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -24,9 +25,19 @@ record TaskFault(int second, String target, Duration hold) {
     }
   }
 
-  void restartTask(BraidClient client, String job, String hotKey) {
-    client.restartTask(
-        job, resolveTask(() -> client.getPath(job, View.SELLERS.getViewName(), hotKey)), hold);
+  /** Returns the fault that it has injected. */
+  LoggedFault restartTask(BraidClient client, String job, String hotKey) {
+    String task = resolveTask(() -> client.getPath(job, View.SELLERS.getViewName(), hotKey));
+    long startMillis = System.currentTimeMillis();
+    client.restartTask(job, task, hold);
+    return new LoggedFault(
+        (hold.isZero() ? "restart " : "hold ") + task,
+        startMillis,
+        System.currentTimeMillis() + hold.toMillis(),
+        Set.of(),
+        Set.of(task),
+        /* isGlobal= */ false,
+        /* hitsKafka= */ false);
   }
 
   private String resolveTask(Supplier<KeyPath> hotKeyPath) {

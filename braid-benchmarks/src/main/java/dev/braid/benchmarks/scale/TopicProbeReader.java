@@ -2,8 +2,13 @@ package dev.braid.benchmarks.scale;
 
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
 import dev.braid.cli.CommandException;
+import dev.braid.cli.Json;
+import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.ResultConsumers;
+import dev.braid.cli.pollenfeed.Row;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
@@ -14,8 +19,9 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Times the probes in a result topic. It parses only keys, and a run reads only a sample of the
- * partitions, because a reader that lags would count as staleness.
+ * Times the probes in a result topic. It parses no other rows than those of tracked keys, which
+ * later reads over HTTP must cover. A run reads only a sample of the partitions, because a reader
+ * that lags would count as staleness.
  */
 final class TopicProbeReader implements Runnable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -23,14 +29,21 @@ final class TopicProbeReader implements Runnable {
 
   private final UniqueProbes probes;
   private final Channel channel;
+  private final RowChecker checker;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final BitSet pendingProbes = new BitSet();
 
   /** Prepares to read the first {@code partitionLimit} partitions. */
   TopicProbeReader(
-      UniqueProbes probes, Channel channel, String kafka, String jobName, int partitionLimit) {
+      UniqueProbes probes,
+      Channel channel,
+      RowChecker checker,
+      String kafka,
+      String jobName,
+      int partitionLimit) {
     this.probes = probes;
     this.channel = channel;
+    this.checker = checker;
     String topic = JobInstance.ofName(jobName).getTopic(channel.view);
     consumer = ResultConsumers.createConsumer(kafka, "earliest", MAX_POLL_RECORDS);
     int partitionCount = consumer.partitionsFor(topic).size();
@@ -47,6 +60,14 @@ final class TopicProbeReader implements Runnable {
         .forEach(pendingProbes::set);
   }
 
+  private static Row parseRow(byte[] json) {
+    try {
+      return Row.ofResult(new KeyResult(Json.MAPPER.nullNode(), "ok", Json.MAPPER.readTree(json)));
+    } catch (IOException malformed) {
+      throw new UncheckedIOException(malformed);
+    }
+  }
+
   /** Returns once all probes of its partitions have arrived. */
   @Override
   public void run() {
@@ -55,11 +76,14 @@ final class TopicProbeReader implements Runnable {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL_TIMEOUT);
         long nowMillis = System.currentTimeMillis();
         for (ConsumerRecord<byte[], byte[]> record : records) {
-          int probe =
-              probes.findProbe(new String(record.key(), StandardCharsets.UTF_8), channel.view);
+          String key = new String(record.key(), StandardCharsets.UTF_8);
+          int number = Integer.parseInt(key, key.indexOf('-') + 1, key.length(), 10);
+          int probe = probes.findProbe(channel.view, number);
           if (probe >= 0) {
             probes.recordArrival(probe, channel, nowMillis);
             pendingProbes.clear(probe);
+          } else if (checker.isTracked(number)) {
+            checker.checkTopicRow(number, parseRow(record.value()));
           }
         }
       }

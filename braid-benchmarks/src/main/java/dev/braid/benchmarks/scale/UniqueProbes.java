@@ -5,9 +5,7 @@ import dev.braid.cli.load.EventType;
 import dev.braid.cli.load.EventWriter;
 import dev.braid.cli.load.KafkaEventWriter;
 import dev.braid.cli.pollenfeed.View;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.apache.kafka.common.utils.Utils;
 
@@ -78,6 +76,10 @@ final class UniqueProbes {
     return arrivalMillis.get(getSlot(probe, channel));
   }
 
+  long getDelayMillis(int probe, Channel channel) {
+    return Math.max(0, getArrivalMillis(probe, channel) - getAcknowledgementMillis(probe));
+  }
+
   /** Returns the age of {@code complete_through} in the probe's row over HTTP, or zero. */
   long getCompletenessAgeMillis(int probe) {
     return completenessAgeMillis.get(probe);
@@ -100,31 +102,18 @@ final class UniqueProbes {
     return Utils.toPositive(Utils.murmur2(formatKey(probe, view).getBytes(StandardCharsets.UTF_8)));
   }
 
-  /** Returns the probe that has {@code key}, or a negative number for a key of the load. */
-  int findProbe(String key, View view) {
-    int number = Integer.parseInt(key, key.indexOf('-') + 1, key.length(), 10);
-    return (view == View.SELLERS ? number : number / Event.ITEMS_PER_SELLER) - firstSeller;
+  /** Returns the probe with this seller or item number, or a negative number for another key. */
+  int findProbe(View view, int number) {
+    int probe = (view == View.SELLERS ? number : number / Event.ITEMS_PER_SELLER) - firstSeller;
+    return probe < size() ? probe : -1;
   }
 
   /** Returns a writer of the events of {@link #createEvent}, which owns {@code kafka}. */
   EventWriter createWriter(KafkaEventWriter kafka) {
-    return new EventWriter() {
-      @Override
-      public void writeEvents(long firstIndex, List<Event> events) throws IOException {
-        for (Event event : events) {
-          int probe = (int) event.id();
-          kafka.writeEvent(
-              event,
-              getPartition(probe),
-              () -> recordAcknowledgement(probe, System.currentTimeMillis()));
-        }
-      }
-
-      @Override
-      public void close() throws IOException {
-        kafka.close();
-      }
-    };
+    return new TimedEventWriter(
+        kafka,
+        this::getPartition,
+        probe -> recordAcknowledgement(probe, System.currentTimeMillis()));
   }
 
   @SuppressWarnings("EnumOrdinal")

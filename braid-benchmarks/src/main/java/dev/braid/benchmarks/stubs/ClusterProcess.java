@@ -1,12 +1,13 @@
 package dev.braid.benchmarks.stubs;
 
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+
 /**
  * A JVM of a {@link StubCluster}.
  *
@@ -31,10 +32,10 @@ record ClusterProcess(String id, Role role, Process process, Path logFile) {
   }
 
   /** Returns the log's lines from byte {@code offset} on. */
-Stream<String> readLog(long offset) {
- try (InputStream input = Files.newInputStream(logFile)) {
-  input.skipNBytes(offset);
-  return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines();
+  Stream<String> readLog(long offset) {
+    try (InputStream input = Files.newInputStream(logFile)) {
+      input.skipNBytes(offset);
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

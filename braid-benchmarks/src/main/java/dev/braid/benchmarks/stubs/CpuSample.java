@@ -1,17 +1,18 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.stream.Collectors;
 import dev.braid.benchmarks.cluster.CpuAllocation;
 import java.io.File;
-import java.nio.file.Files;
-import java.util.HashMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.nio.file.Path;
 import java.util.Set;
-import java.io.UncheckedIOException;
+import java.util.stream.Collectors;
+
 /**
  * The CPU time that threads and cores have used until {@code nanos}, from Linux's {@code /proc}.
  *
@@ -36,7 +37,8 @@ record CpuSample(long nanos, Map<ThreadId, Double> secondsByThread, double idleS
           String line = Files.readString(thread.toPath().resolve("stat"));
           int nameEnd = line.lastIndexOf(')');
           secondsByThread.put(
-              new ThreadId(process, thread.getName(), line.substring(line.indexOf('(') + 1, nameEnd)),
+              new ThreadId(
+                  process, thread.getName(), line.substring(line.indexOf('(') + 1, nameEnd)),
               sumTwoFields(line.substring(nameEnd + 2), USER_TIME_FIELD));
         } catch (IOException exited) {
           // The thread has ended since the listing.
@@ -53,7 +55,9 @@ record CpuSample(long nanos, Map<ThreadId, Double> secondsByThread, double idleS
   private static double readIdleSeconds() {
     try {
       Set<String> cores =
-          CpuAllocation.readAllowedCores(Path.of("/proc/self")).stream().map(core -> "cpu" + core).collect(Collectors.toSet());
+          CpuAllocation.readAllowedCores(Path.of("/proc/self")).stream()
+              .map(core -> "cpu" + core)
+              .collect(Collectors.toSet());
       return Files.readAllLines(Path.of("/proc/stat")).stream()
           .filter(line -> cores.contains(line.split(" ", 2)[0]))
           .mapToDouble(line -> sumTwoFields(line, /* firstIndex= */ 4))
@@ -66,6 +70,7 @@ record CpuSample(long nanos, Map<ThreadId, Double> secondsByThread, double idleS
 
   private static double sumTwoFields(String line, int firstIndex) {
     String[] ticks = line.split(" ", -1);
-    return (Long.parseLong(ticks[firstIndex]) + Long.parseLong(ticks[firstIndex + 1])) / TICKS_PER_SECOND;
+    return (Long.parseLong(ticks[firstIndex]) + Long.parseLong(ticks[firstIndex + 1]))
+        / TICKS_PER_SECOND;
   }
 }

@@ -1,13 +1,13 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.stream.Collectors;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+import dev.braid.benchmarks.stubs.CpuSample.ThreadId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import dev.braid.benchmarks.stubs.ClusterProcess.Role;
-import dev.braid.benchmarks.stubs.CpuSample.ThreadId;
 
 /** The mean and peak utilization of threads and cores over consecutive samples. */
 final class CpuUsage {
@@ -30,7 +30,8 @@ final class CpuUsage {
 
   void addSample(CpuSample sample) {
     double seconds = sample.getSecondsSince(last);
-    boolean isSaturated = 1 - (sample.idleSeconds() - last.idleSeconds()) / seconds > SATURATED_UTILIZATION;
+    boolean isSaturated =
+        1 - (sample.idleSeconds() - last.idleSeconds()) / seconds > SATURATED_UTILIZATION;
     for (Map.Entry<ThreadId, Double> entry : sample.secondsByThread().entrySet()) {
       ThreadId thread = entry.getKey();
       double usedSeconds = entry.getValue() - last.secondsByThread().getOrDefault(thread, 0.0);
@@ -38,7 +39,9 @@ final class CpuUsage {
       secondsByThread.merge(thread, usedSeconds, Double::sum);
       peaksByThread.merge(thread, utilization, Math::max);
       isSaturated |=
-          thread.process().role() == Role.STUBS && thread.name().matches("(control|data)-.*") && utilization > SATURATED_UTILIZATION;
+          thread.process().role() == Role.STUBS
+              && thread.name().matches("(control|data)-.*")
+              && utilization > SATURATED_UTILIZATION;
     }
     saturatedSeconds += isSaturated ? seconds : 0;
     last = sample;
@@ -53,16 +56,26 @@ final class CpuUsage {
     return streamThreads(process)
         .filter(thread -> peaksByThread.getOrDefault(thread, 0.0) >= MIN_LISTED_PEAK)
         .sorted(Comparator.comparingDouble(this::getUtilization).reversed())
-        .map(thread -> String.format(Locale.ROOT, "%s=%.0f/%.0f%%", thread.name().replace(' ', '_'),
-                    100 * getUtilization(thread), 100 * peaksByThread.getOrDefault(thread, 0.0)))
+        .map(
+            thread ->
+                String.format(
+                    Locale.ROOT,
+                    "%s=%.0f/%.0f%%",
+                    thread.name().replace(' ', '_'),
+                    100 * getUtilization(thread),
+                    100 * peaksByThread.getOrDefault(thread, 0.0)))
         .collect(Collectors.joining(" "));
   }
 
   /** Says for how long the cores, or an event loop that stubs share, limited the measured nodes. */
   String describeMachine() {
     double seconds = last.getSecondsSince(first);
-    return String.format(Locale.ROOT, "duration_s=%.1f cores_busy=%.0f%% saturated_s=%.1f%s",
-        seconds, 100 * (1 - (last.idleSeconds() - first.idleSeconds()) / seconds), saturatedSeconds,
+    return String.format(
+        Locale.ROOT,
+        "duration_s=%.1f cores_busy=%.0f%% saturated_s=%.1f%s",
+        seconds,
+        100 * (1 - (last.idleSeconds() - first.idleSeconds()) / seconds),
+        saturatedSeconds,
         saturatedSeconds > Math.min(MIN_PEAK_SECONDS, seconds / 2) ? " SATURATED" : "");
   }
 

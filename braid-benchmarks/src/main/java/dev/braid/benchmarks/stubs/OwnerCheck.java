@@ -1,21 +1,22 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.BitSet;
-import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.Deadline;
-import java.time.Duration;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.EventType;
-import java.util.HashMap;
-import dev.braid.cli.client.KeyResult;
-import java.util.List;
-import java.util.Map;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import dev.braid.cli.pollenfeed.Row;
-import java.nio.charset.StandardCharsets;
-import org.apache.kafka.common.utils.Utils;
 import dev.braid.cli.pollenfeed.View;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.utils.Utils;
+
 /**
  * Compares the real owners' rows with the load. It leaves out items with many events, because a
  * source may have split them, and most partial tasks are stubs.
@@ -32,7 +33,8 @@ final class OwnerCheck {
     for (long index = 0; index < eventCount; index++) {
       Event event = generator.generateEvent(index);
       String key = View.ITEMS.formatKey(event.item());
-      if (ownerIndexes.get(Utils.toPositive(Utils.murmur2(key.getBytes(StandardCharsets.UTF_8))) % ownerCount)) {
+      if (ownerIndexes.get(
+          Utils.toPositive(Utils.murmur2(key.getBytes(StandardCharsets.UTF_8))) % ownerCount)) {
         expectedRows.put(key, addEvent(expectedRows.getOrDefault(key, Row.ABSENT), event));
       }
     }
@@ -48,7 +50,12 @@ final class OwnerCheck {
     Map<String, Row> pending = new HashMap<>(expectedRows);
     Deadline deadline = new Deadline(TIMEOUT);
     do {
-      for (KeyResult result : worker.getRows(PollenfeedJob.NAME, View.ITEMS.getViewName(), List.copyOf(pending.keySet()), READ_TIMEOUT)) {
+      for (KeyResult result :
+          worker.getRows(
+              PollenfeedJob.NAME,
+              View.ITEMS.getViewName(),
+              List.copyOf(pending.keySet()),
+              READ_TIMEOUT)) {
         pending.remove(result.key().asText(), Row.ofResult(result));
       }
     } while (!pending.isEmpty() && deadline.waitForRetry());

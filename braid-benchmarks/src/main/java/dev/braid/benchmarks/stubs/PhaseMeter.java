@@ -1,17 +1,17 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.stream.Collectors;
-import java.util.Map;
+import dev.braid.benchmarks.scale.MetricsSample;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
 import dev.braid.cli.client.ApiException;
-import java.util.concurrent.Executors;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
-import dev.braid.benchmarks.scale.MetricsSample;
+import java.util.Map;
 import java.util.Optional;
-import java.io.PrintWriter;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+import java.util.stream.Collectors;
 
 /** Measures what the processes of a {@link StubCluster} use during each phase of the benchmark. */
 record PhaseMeter(StubCluster cluster, PrintWriter output) {
@@ -24,8 +24,11 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
   void measurePhase(String name, Phase phase) throws InterruptedException {
     List<ClusterProcess> processes = cluster.listProcesses();
     List<ClusterProcess> stubs = cluster.listProcesses(Role.STUBS);
-    List<ClusterProcess> nodes = processes.stream().filter(process -> !stubs.contains(process)).toList();
-    Map<ClusterProcess, Long> logOffsets = stubs.stream().collect(Collectors.toMap(stub -> stub, stub -> stub.logFile().toFile().length()));
+    List<ClusterProcess> nodes =
+        processes.stream().filter(process -> !stubs.contains(process)).toList();
+    Map<ClusterProcess, Long> logOffsets =
+        stubs.stream()
+            .collect(Collectors.toMap(stub -> stub, stub -> stub.logFile().toFile().length()));
     List<Optional<MetricsSample>> firstMetrics = nodes.stream().map(this::readMetrics).toList();
     CpuUsage usage = new CpuUsage(CpuSample.readSample(processes));
     Runnable sampleCpu = () -> usage.addSample(CpuSample.readSample(processes));
@@ -38,14 +41,29 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
       sampler.shutdown();
       sampler.awaitTermination(1, TimeUnit.MINUTES);
       sampleCpu.run();
-      output.printf(Locale.ROOT, "%s: %s %s stub_cores=%.2f %s%n",
-          name, figures, describeLeases(logOffsets),
-          stubs.stream().mapToDouble(usage::getCores).sum(), usage.describeMachine());
+      output.printf(
+          Locale.ROOT,
+          "%s: %s %s stub_cores=%.2f %s%n",
+          name,
+          figures,
+          describeLeases(logOffsets),
+          stubs.stream().mapToDouble(usage::getCores).sum(),
+          usage.describeMachine());
       for (int index = 0; index < nodes.size(); index++) {
         ClusterProcess node = nodes.get(index);
         String rates =
-            firstMetrics.get(index).flatMap(first -> readMetrics(node).map(last -> describeRates(first, last))).orElse("metrics=unavailable");
-        output.printf(Locale.ROOT, "  %s %s cores=%.3f %s %s%n", name, node.id(), usage.getCores(node), rates, usage.describeThreads(node));
+            firstMetrics
+                .get(index)
+                .flatMap(first -> readMetrics(node).map(last -> describeRates(first, last)))
+                .orElse("metrics=unavailable");
+        output.printf(
+            Locale.ROOT,
+            "  %s %s cores=%.3f %s %s%n",
+            name,
+            node.id(),
+            usage.getCores(node),
+            rates,
+            usage.describeThreads(node));
       }
       output.flush();
     }
@@ -60,15 +78,24 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
   }
 
   private static String describeLeases(Map<ClusterProcess, Long> logOffsets) {
- List<String> lines = logOffsets.entrySet().stream().flatMap(log -> log.getKey().readLog(log.getValue())).toList();
- return "lapsed_leases=%d stub_delay_ms=%d".formatted(
-   lines.stream().filter(line -> line.startsWith(StubProcess.LAPSE_PREFIX)).count(),
-   lines.stream().filter(line -> line.matches(StubProcess.DELAY_PREFIX + "[0-9]+"))
-     .mapToLong(line -> Long.parseLong(line.substring(StubProcess.DELAY_PREFIX.length()))).max().orElse(0));
+    List<String> lines =
+        logOffsets.entrySet().stream()
+            .flatMap(log -> log.getKey().readLog(log.getValue()))
+            .toList();
+    return "lapsed_leases=%d stub_delay_ms=%d"
+        .formatted(
+            lines.stream().filter(line -> line.startsWith(StubProcess.LAPSE_PREFIX)).count(),
+            lines.stream()
+                .filter(line -> line.matches(StubProcess.DELAY_PREFIX + "[0-9]+"))
+                .mapToLong(
+                    line -> Long.parseLong(line.substring(StubProcess.DELAY_PREFIX.length())))
+                .max()
+                .orElse(0));
   }
 
   private static String describeRates(MetricsSample first, MetricsSample last) {
-    return String.format(Locale.ROOT,
+    return String.format(
+        Locale.ROOT,
         "rss_mb=%.0f packets_per_s=%.0f/%.0f store_requests_per_s=%.2f checkpoints_per_s=%.2f",
         last.getValue("process_resident_memory_bytes") / 1e6,
         last.getRateSince(first, "braid_transport_sent_packets_total"),

@@ -1,28 +1,28 @@
 package dev.braid.benchmarks.stubs;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.load.EventGenerator;
+import dev.braid.cli.load.KafkaEventWriter;
+import dev.braid.cli.load.LoadRunner;
+import dev.braid.cli.load.Workload;
+import dev.braid.cli.pollenfeed.PollenfeedJob;
+import dev.braid.cli.pollenfeed.View;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
-import dev.braid.cli.client.BraidClient;
-import dev.braid.cli.CommandException;
-import java.time.Duration;
-import dev.braid.cli.load.EventGenerator;
 import java.util.HashMap;
-import java.time.Instant;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.cli.load.KafkaEventWriter;
 import java.util.List;
-import dev.braid.cli.load.LoadRunner;
-import java.util.Map;
-import dev.braid.cli.pollenfeed.PollenfeedJob;
-import java.util.Set;
-import java.util.function.Supplier;
-import dev.braid.cli.client.TaskInfo;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import dev.braid.cli.pollenfeed.View;
-import dev.braid.cli.load.Workload;
 import java.util.LongSummaryStatistics;
-import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The phases of the benchmark, with the main job. Each returns its figures as text. */
 final class StubBenchmark {
@@ -53,10 +53,16 @@ final class StubBenchmark {
 
   String startJob() {
     long startNanos = System.nanoTime();
-    JsonNode status = client.submitJob(PollenfeedJob.NAME, PollenfeedJob.readSql(), Map.of("kafka", kafka), parallelism);
+    JsonNode status =
+        client.submitJob(
+            PollenfeedJob.NAME, PollenfeedJob.readSql(), Map.of("kafka", kafka), parallelism);
     // The list of jobs, unlike a job's status, asks no worker.
-    cluster.waitUntil("the job runs", () -> client.listJobs().findValuesAsText("state").contains("running"));
-    return "tasks=%s start_ms=%d".formatted(status.path("task_count"), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    cluster.waitUntil(
+        "the job runs", () -> client.listJobs().findValuesAsText("state").contains("running"));
+    return "tasks=%s start_ms=%d"
+        .formatted(
+            status.path("task_count"),
+            TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   /** Returns the real workers' numbers of tasks, and throws if a stub has a source. */
@@ -72,7 +78,8 @@ final class StubBenchmark {
                 .formatted(task.id(), task.epoch(), task.worker()));
       }
     }
-    return "restarted_tasks=%d real_tasks=%s".formatted(tasks.stream().filter(task -> task.epoch() > 1).count(), taskCounts);
+    return "restarted_tasks=%d real_tasks=%s"
+        .formatted(tasks.stream().filter(task -> task.epoch() > 1).count(), taskCounts);
   }
 
   String writeLoad(Duration duration) throws InterruptedException {
@@ -81,9 +88,14 @@ final class StubBenchmark {
             new EventGenerator(workload)::generateEvent,
             workload.eventsPerSecond(),
             Workload.countEvents(duration, workload.eventsPerSecond()),
-            KafkaEventWriter.openWriters(kafka, PollenfeedJob.INPUT_TOPIC, KafkaEventWriter.Partitioning.COMPRESSED_RANGES, KafkaEventWriter.getDefaultWriterCount()));
+            KafkaEventWriter.openWriters(
+                kafka,
+                PollenfeedJob.INPUT_TOPIC,
+                KafkaEventWriter.Partitioning.COMPRESSED_RANGES,
+                KafkaEventWriter.getDefaultWriterCount()));
     eventCount = runner.awaitCompletion();
-    return "events=%d producer_lag_ms=%d".formatted(eventCount, TimeUnit.NANOSECONDS.toMillis(runner.takeMaxLagNanos()));
+    return "events=%d producer_lag_ms=%d"
+        .formatted(eventCount, TimeUnit.NANOSECONDS.toMillis(runner.takeMaxLagNanos()));
   }
 
   String checkRows() {
@@ -92,10 +104,14 @@ final class StubBenchmark {
     client.listTasks(PollenfeedJob.NAME).stream()
         .filter(task -> task.id().startsWith(prefix) && isOnRealWorker(task))
         .forEach(task -> ownerIndexes.set(Integer.parseInt(task.id().substring(prefix.length()))));
-    OwnerCheck check = new OwnerCheck(new EventGenerator(workload), eventCount, ownerIndexes, parallelism);
-    int inexactCount = check.countInexactKeys(cluster.createClient(cluster.listProcesses(Role.OWNER_WORKER).get(0)));
+    OwnerCheck check =
+        new OwnerCheck(new EventGenerator(workload), eventCount, ownerIndexes, parallelism);
+    int inexactCount =
+        check.countInexactKeys(
+            cluster.createClient(cluster.listProcesses(Role.OWNER_WORKER).get(0)));
     isExact = check.countKeys() > 0 && inexactCount == 0;
-    return "%s keys=%d inexact_keys=%d".formatted(isExact ? "EXACT" : "FAILED", check.countKeys(), inexactCount);
+    return "%s keys=%d inexact_keys=%d"
+        .formatted(isExact ? "EXACT" : "FAILED", check.countKeys(), inexactCount);
   }
 
   String requestStatuses() {
@@ -104,11 +120,15 @@ final class StubBenchmark {
     List<String> completeness = new ArrayList<>();
     for (int index = 0; index < STATUS_REQUEST_COUNT; index++) {
       var unused = timeRequest(() -> client.getJob(PollenfeedJob.NAME), statusMillis);
-      JsonNode tasks = timeRequest(() -> client.getTasks(PollenfeedJob.NAME), listingMillis).path("tasks");
-      long completeCount = tasks.valueStream().filter(task -> !task.path("metrics").isEmpty()).count();
+      JsonNode tasks =
+          timeRequest(() -> client.getTasks(PollenfeedJob.NAME), listingMillis).path("tasks");
+      long completeCount =
+          tasks.valueStream().filter(task -> !task.path("metrics").isEmpty()).count();
       completeness.add(completeCount + "/" + tasks.size());
     }
-    return "status_ms=%s listing_ms=%s tasks_with_metrics=%s".formatted(statusMillis, listingMillis, completeness).replace(", ", ",");
+    return "status_ms=%s listing_ms=%s tasks_with_metrics=%s"
+        .formatted(statusMillis, listingMillis, completeness)
+        .replace(", ", ",");
   }
 
   String loseRack() throws InterruptedException {
@@ -127,19 +147,32 @@ final class StubBenchmark {
           }
           return recoveries.size() == workerIds.size();
         });
-    LongSummaryStatistics placements = recoveries.values().stream().mapToLong(recovery -> getPhaseMillis(recovery, "placed")).summaryStatistics();
+    LongSummaryStatistics placements =
+        recoveries.values().stream()
+            .mapToLong(recovery -> getPhaseMillis(recovery, "placed"))
+            .summaryStatistics();
     return "tasks=%d first_placed_ms=%d all_placed_ms=%d all_fenced_ms=%d"
         .formatted(
-            recoveries.values().stream().flatMap(recovery -> recovery.path("tasks").valueStream()).distinct().count(),
-            placements.getMin() - killMillis, placements.getMax() - killMillis, recoveries.values().stream().mapToLong(recovery -> getPhaseMillis(recovery, "fenced") - killMillis).max().orElseThrow());
+            recoveries.values().stream()
+                .flatMap(recovery -> recovery.path("tasks").valueStream())
+                .distinct()
+                .count(),
+            placements.getMin() - killMillis,
+            placements.getMax() - killMillis,
+            recoveries.values().stream()
+                .mapToLong(recovery -> getPhaseMillis(recovery, "fenced") - killMillis)
+                .max()
+                .orElseThrow());
   }
 
   private boolean isOnRealWorker(TaskInfo task) {
-    return cluster.hasRole(task.worker(), Role.SOURCE_WORKER) || cluster.hasRole(task.worker(), Role.OWNER_WORKER);
+    return cluster.hasRole(task.worker(), Role.SOURCE_WORKER)
+        || cluster.hasRole(task.worker(), Role.OWNER_WORKER);
   }
 
   private static long getPhaseMillis(JsonNode recovery, String phase) {
-    return Instant.parse(recovery.path("started_at").asText()).toEpochMilli() + recovery.path(phase + "_after_ms").asLong();
+    return Instant.parse(recovery.path("started_at").asText()).toEpochMilli()
+        + recovery.path(phase + "_after_ms").asLong();
   }
 
   private static JsonNode timeRequest(Supplier<JsonNode> request, List<Long> durationsMillis) {

@@ -1,39 +1,39 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.Objects;
-import dev.braid.cli.client.ApiException;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.benchmarks.scale.MetricsSample;
+import dev.braid.benchmarks.stubs.ClusterProcess.Role;
 import dev.braid.cli.Braid;
-import dev.braid.cli.client.BraidClient;
-import dev.braid.server.security.ClusterAuthority;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import dev.braid.cli.CommandException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.braid.cli.client.Credentials;
 import dev.braid.cli.Deadline;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.util.HashMap;
+import dev.braid.cli.client.ApiException;
+import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.Credentials;
+import dev.braid.cli.cluster.LoopbackPorts;
+import dev.braid.cli.cluster.NodeJvmOptions;
+import dev.braid.localminio.LocalMinio;
+import dev.braid.server.security.ClusterAuthority;
+import dev.braid.server.security.Secret;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import dev.braid.localminio.LocalMinio;
-import dev.braid.cli.cluster.LoopbackPorts;
-import java.util.Map;
-import dev.braid.benchmarks.scale.MetricsSample;
-import dev.braid.cli.cluster.NodeJvmOptions;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.braid.server.security.Secret;
-import java.util.Set;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
-import dev.braid.benchmarks.stubs.ClusterProcess.Role;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of a cluster with TLS on loopback addresses. Closing it kills them. */
 final class StubCluster implements AutoCloseable {
@@ -73,28 +73,41 @@ final class StubCluster implements AutoCloseable {
     String secret = UUID.randomUUID().toString();
     String token = UUID.randomUUID().toString();
     secrets = Map.of("BRAID_CLUSTER_SECRET", secret, "BRAID_ADMIN_TOKEN", token);
-    ClusterAuthority authority = new ClusterAuthority(Secret.parseList(secret, "the cluster secret").get(0));
+    ClusterAuthority authority =
+        new ClusterAuthority(Secret.parseList(secret, "the cluster secret").get(0));
     Path caFile = Files.writeString(directory.resolve("ca.pem"), authority.formatCertificate());
     credentials = new Credentials(null, caFile, Map.of("BRAID_TOKEN", token));
-    client = new BraidClient(List.of(URI.create("https://" + formatAddress(COORDINATOR_COUNT))), credentials);
+    client =
+        new BraidClient(
+            List.of(URI.create("https://" + formatAddress(COORDINATOR_COUNT))), credentials);
     try (InputStream input = NodeJvmOptions.class.getResourceAsStream("node-jvm.options")) {
       Files.copy(input, directory.resolve("jvm.options"));
     }
   }
 
-  /** Returns once all workers are live. Placement gives the sources to those that register first. */
+  /**
+   * Returns once all workers are live. Placement gives the sources to those that register first.
+   */
   void startNodes() throws IOException {
     for (int index = 0; index < COORDINATOR_COUNT; index++) {
-      startNode(Role.COORDINATOR, index,
-          List.of("coordinator", "--listen=" + formatAddress(index), "--http-listen=" + formatAddress(COORDINATOR_COUNT + index)));
+      startNode(
+          Role.COORDINATOR,
+          index,
+          List.of(
+              "coordinator",
+              "--listen=" + formatAddress(index),
+              "--http-listen=" + formatAddress(COORDINATOR_COUNT + index)));
     }
     startWorkers(Role.SOURCE_WORKER, options.sourceWorkerCount);
     waitForWorkers(options.sourceWorkerCount);
     startWorkers(Role.OWNER_WORKER, options.ownerWorkerCount);
-    int socketsPerStub = BASE_SOCKETS_PER_STUB + options.sourceWorkerCount + options.ownerWorkerCount;
+    int socketsPerStub =
+        BASE_SOCKETS_PER_STUB + options.sourceWorkerCount + options.ownerWorkerCount;
     int stubsPerProcess = Math.min(MAX_STUBS_PER_PROCESS, MAX_SOCKETS_PER_PROCESS / socketsPerStub);
     startStubs(0, StubProcess.WORKERS_PER_RACK);
-    for (int index = StubProcess.WORKERS_PER_RACK; index < options.countStubWorkers(); index += stubsPerProcess) {
+    for (int index = StubProcess.WORKERS_PER_RACK;
+        index < options.countStubWorkers();
+        index += stubsPerProcess) {
       startStubs(index, Math.min(stubsPerProcess, options.countStubWorkers() - index));
     }
     waitForWorkers(options.workerCount);
@@ -133,7 +146,9 @@ final class StubCluster implements AutoCloseable {
     ClusterProcess rack = listProcesses(Role.STUBS).get(0);
     processes.remove(rack);
     rack.process().destroyForcibly();
-    return IntStream.range(0, StubProcess.WORKERS_PER_RACK).mapToObj(StubProcess::formatId).collect(Collectors.toSet());
+    return IntStream.range(0, StubProcess.WORKERS_PER_RACK)
+        .mapToObj(StubProcess::formatId)
+        .collect(Collectors.toSet());
   }
 
   /** Retries {@code condition} after a failed request, and throws as soon as a process exits. */
@@ -154,7 +169,8 @@ final class StubCluster implements AutoCloseable {
         lastFailure = ": " + failure.getMessage();
       }
     } while (deadline.waitForRetry(POLL_INTERVAL));
-    throw new CommandException("timeout after " + TIMEOUT + " while waiting until " + description + lastFailure);
+    throw new CommandException(
+        "timeout after " + TIMEOUT + " while waiting until " + description + lastFailure);
   }
 
   @Override
@@ -170,7 +186,10 @@ final class StubCluster implements AutoCloseable {
   private void waitForWorkers(int count) {
     waitUntil(
         count + " workers are live",
-        () -> Collections.frequency(client.getCluster().path("workers").findValuesAsText("state"), "live") == count);
+        () ->
+            Collections.frequency(
+                    client.getCluster().path("workers").findValuesAsText("state"), "live")
+                == count);
   }
 
   private String formatAddress(int portIndex) {
@@ -180,8 +199,15 @@ final class StubCluster implements AutoCloseable {
   private void startWorkers(Role role, int count) throws IOException {
     String address = LoopbackPorts.HOST + ":0";
     for (int index = 0; index < count; index++) {
-      startNode(role, index,
-          List.of("worker", "--listen=" + address, "--http-listen=" + address, "--threads=1", "--rack=" + role.idPrefix + index));
+      startNode(
+          role,
+          index,
+          List.of(
+              "worker",
+              "--listen=" + address,
+              "--http-listen=" + address,
+              "--threads=1",
+              "--rack=" + role.idPrefix + index));
     }
   }
 
@@ -194,9 +220,16 @@ final class StubCluster implements AutoCloseable {
     startJvm(id, role, arguments);
   }
 
+  /** Stubs skip the optimizing compiler and its profiling, which take cores from the real nodes. */
   private void startStubs(int firstIndex, int count) throws IOException {
-    startJvm(Role.STUBS.idPrefix + firstIndex, Role.STUBS,
-        List.of(StubProcess.class.getName(), "--first-index=" + firstIndex, "--count=" + count));
+    startJvm(
+        Role.STUBS.idPrefix + firstIndex,
+        Role.STUBS,
+        List.of(
+            "-XX:TieredStopAtLevel=1",
+            StubProcess.class.getName(),
+            "--first-index=" + firstIndex,
+            "--count=" + count));
   }
 
   private void startJvm(String id, Role role, List<String> arguments) throws IOException {
@@ -208,9 +241,13 @@ final class StubCluster implements AutoCloseable {
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(arguments);
     command.add("--storage=" + storage);
-    command.add(IntStream.range(0, COORDINATOR_COUNT).mapToObj(this::formatAddress).collect(Collectors.joining(",", "--coordinators=", "")));
+    command.add(
+        IntStream.range(0, COORDINATOR_COUNT)
+            .mapToObj(this::formatAddress)
+            .collect(Collectors.joining(",", "--coordinators=", "")));
     Path logFile = directory.resolve(id + ".log");
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("BRAID_"));
     builder.environment().putAll(secrets);
     processes.add(new ClusterProcess(id, role, builder.start(), logFile));

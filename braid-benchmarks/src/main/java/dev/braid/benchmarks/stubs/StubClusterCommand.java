@@ -1,29 +1,31 @@
 package dev.braid.benchmarks.stubs;
 
 import dev.braid.benchmarks.cluster.BenchmarkBroker;
-import java.util.concurrent.Callable;
 import dev.braid.benchmarks.cluster.ClusterOptions;
-import dev.braid.cli.cluster.ClusterSettings;
-import picocli.CommandLine.Command;
-import dev.braid.cli.CommandException;
-import picocli.CommandLine.Model.CommandSpec;
 import dev.braid.benchmarks.cluster.CpuAllocation;
-import java.time.Duration;
-import picocli.CommandLine.ExitCode;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import dev.braid.localminio.LocalMinio;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import java.io.PrintWriter;
-import picocli.CommandLine.Spec;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.cluster.ClusterSettings;
 import dev.braid.cli.cluster.TemporaryDirectory;
 import dev.braid.cli.load.TerminationSignal;
 import dev.braid.cli.load.Workload;
+import dev.braid.localminio.LocalMinio;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 /** {@code braid-benchmark stub-cluster}. */
 @Command(
     name = "stub-cluster",
-    description = "Measures real coordinators and a few real workers among thousands of stub workers. Needs Linux.",
+    description =
+        "Measures real coordinators and a few real workers among thousands of stub workers. Needs Linux.",
     showDefaultValues = true,
     sortOptions = false)
 public final class StubClusterCommand implements Callable<Integer> {
@@ -38,13 +40,18 @@ public final class StubClusterCommand implements Callable<Integer> {
   @Option(names = "--window", description = "The length of the phases `no-job`, `idle` and `load`.")
   private Duration window = Duration.ofSeconds(30);
 
-  @Option(names = "--warm-up", description = "The time after the start in which all owners report their first checkpoints.")
+  @Option(
+      names = "--warm-up",
+      description = "The time after the start in which all owners report their first checkpoints.")
   private Duration warmUp = Duration.ofMinutes(2);
 
   @Option(names = "--seed", description = "Determines the events.")
   private long seed = 1;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Shows this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
   boolean isHelpRequested;
 
   @Override
@@ -52,18 +59,29 @@ public final class StubClusterCommand implements Callable<Integer> {
     options.checkCounts();
     PrintWriter output = spec.commandLine().getOut();
     Workload workload =
-        new Workload(seed, Workload.DEFAULT_SELLER_COUNT, Workload.DEFAULT_CELEBRITY_SHARE, Workload.CONSTANT_CELEBRITY, System.currentTimeMillis(), eventsPerSecond);
+        new Workload(
+            seed,
+            Workload.DEFAULT_SELLER_COUNT,
+            Workload.DEFAULT_CELEBRITY_SHARE,
+            Workload.CONSTANT_CELEBRITY,
+            System.currentTimeMillis(),
+            eventsPerSecond);
     ClusterOptions brokerOptions =
-        new ClusterOptions(options.parentDirectory, ClusterSettings.DEFAULT.withPartitionCount(options.getPartitionCount()), CpuAllocation.allocateCores(0));
+        new ClusterOptions(
+            options.parentDirectory,
+            ClusterSettings.DEFAULT.withPartitionCount(options.getPartitionCount()),
+            CpuAllocation.allocateCores(0));
     long diskBytes = Workload.countEvents(window, eventsPerSecond) * DISK_BYTES_PER_EVENT;
     try (TerminationSignal signal = new TerminationSignal();
         BenchmarkBroker broker = BenchmarkBroker.startBroker(brokerOptions, diskBytes, output);
-        LocalMinio minio = options.usesMinio ? LocalMinio.startServer(options.parentDirectory) : null;
+        LocalMinio minio =
+            options.usesMinio ? LocalMinio.startServer(options.parentDirectory) : null;
         TemporaryDirectory directory = new TemporaryDirectory(options.parentDirectory, output);
         StubCluster cluster = new StubCluster(options, directory.getPath(), minio)) {
       signal.runOnRequest(Thread.currentThread()::interrupt);
       cluster.startNodes();
-      StubBenchmark benchmark = new StubBenchmark(cluster, broker.getAddress(), options.parallelism, workload);
+      StubBenchmark benchmark =
+          new StubBenchmark(cluster, broker.getAddress(), options.parallelism, workload);
       runPhases(benchmark, new PhaseMeter(cluster, output), output);
       if (!benchmark.isExact()) {
         return ExitCode.SOFTWARE;
@@ -76,7 +94,8 @@ public final class StubClusterCommand implements Callable<Integer> {
     }
   }
 
-  private void runPhases(StubBenchmark benchmark, PhaseMeter meter, PrintWriter output) throws InterruptedException {
+  private void runPhases(StubBenchmark benchmark, PhaseMeter meter, PrintWriter output)
+      throws InterruptedException {
     meter.measurePhase("no-job", () -> waitWithoutLoad(window));
     meter.measurePhase("start", benchmark::startJob);
     meter.measurePhase("warm-up", () -> waitWithoutLoad(warmUp));

@@ -1,12 +1,13 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.ArrayList;
 import dev.braid.cli.CommandException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Option;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
 /** The size of a {@link StubCluster} and of its job. */
 final class StubClusterOptions {
   @Option(names = "--workers", description = "All workers, real ones and stubs.")
@@ -18,13 +19,17 @@ final class StubClusterOptions {
   @Option(names = "--owner-workers", description = "Real workers for other tasks.")
   int ownerWorkerCount = 2;
 
-  @Option(names = "--partitions", description = "Input partitions. Default: one for each source worker.")
+  @Option(
+      names = "--partitions",
+      description = "Input partitions. Default: one for each source worker.")
   @Nullable Integer partitionCount;
 
   @Option(names = "--parallelism", description = "Aggregate tasks for each of the two views.")
   int parallelism = 19_500;
 
-  @Option(names = "--s3", description = "Stores on MinIO, which must be on PATH, and not in a directory.")
+  @Option(
+      names = "--s3",
+      description = "Stores on MinIO, which must be on PATH, and not in a directory.")
   boolean usesMinio;
 
   @Option(names = "--jvm-option", description = "An option for the JVMs of all real nodes.")
@@ -42,7 +47,10 @@ final class StubClusterOptions {
   }
 
   void checkCounts() {
-    if (sourceWorkerCount < 1 || ownerWorkerCount < 1 || getPartitionCount() < 1 || parallelism < 1) {
+    if (sourceWorkerCount < 1
+        || ownerWorkerCount < 1
+        || getPartitionCount() < 1
+        || parallelism < 1) {
       throw new CommandException(
           "--source-workers (%d), --owner-workers (%d), --partitions (%d) and --parallelism (%d) must be positive"
               .formatted(sourceWorkerCount, ownerWorkerCount, getPartitionCount(), parallelism));
@@ -50,7 +58,8 @@ final class StubClusterOptions {
     if (countStubWorkers() <= StubProcess.WORKERS_PER_RACK) {
       throw new CommandException(
           "--workers is %d, but must exceed the %d real workers and the %d stubs of the rack that is lost"
-              .formatted(workerCount, sourceWorkerCount + ownerWorkerCount, StubProcess.WORKERS_PER_RACK));
+              .formatted(
+                  workerCount, sourceWorkerCount + ownerWorkerCount, StubProcess.WORKERS_PER_RACK));
     }
   }
 }

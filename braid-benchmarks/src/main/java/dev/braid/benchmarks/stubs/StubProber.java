@@ -1,14 +1,17 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.HealthProber;
-import java.util.List;
-import dev.braid.server.transport.Transport;
 import dev.braid.core.health.WorkerThread;
-/** Probes a stub worker's links as a real worker does. Kafka and the store count as reachable. */
-record StubProber(Executor agentExecutor, Transport transport) implements HealthProber {
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Answers every probe at once. Real probes would measure the event loops that stubs share, and make
+ * the coordinators relieve stubs. See journal/cheap-scale-tests.md.
+ */
+record StubProber(Executor agentExecutor) implements HealthProber {
   @Override
   public void probeService(ExternalService service, Runnable onAnswer) {
     agentExecutor.execute(onAnswer);
@@ -16,7 +19,7 @@ record StubProber(Executor agentExecutor, Transport transport) implements Health
 
   @Override
   public void probePeer(String address, Runnable onAnswer) {
-    transport.sendEcho(address, () -> agentExecutor.execute(onAnswer));
+    agentExecutor.execute(onAnswer);
   }
 
   @Override
@@ -25,7 +28,5 @@ record StubProber(Executor agentExecutor, Transport transport) implements Health
   }
 
   @Override
-  public void collectTraffic(TrafficListener listener) {
-    transport.collectTraffic(listener);
-  }
+  public void collectTraffic(TrafficListener listener) {}
 }

@@ -1,39 +1,43 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import dev.braid.server.runtime.BackgroundPool;
-import java.util.BitSet;
 import dev.braid.cli.Braid;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import java.util.concurrent.CompletableFuture;
-import dev.braid.state.store.DiskCache;
-import dev.braid.server.runtime.EventLoop;
-import java.util.concurrent.Executor;
-import java.io.IOException;
-import java.util.List;
 import dev.braid.cli.cluster.LoopbackPorts;
 import dev.braid.server.api.NodeClient;
+import dev.braid.server.http.StorageHeader;
+import dev.braid.server.runtime.BackgroundPool;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.security.NodeTls;
-import picocli.CommandLine.Option;
 import dev.braid.server.security.Secret;
 import dev.braid.server.security.SecuritySettings;
-import dev.braid.server.http.StorageHeader;
+import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
-import dev.braid.server.runtime.SystemClock;
-/** The main class of a process with many stub workers. It logs each lapse of a lease, and each long delay of a loop that agents share, since that can cause a lapse too. */
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * The main class of a process with many stub workers. It logs each lapse of a lease, and each long
+ * delay of a loop that agents share, since that can cause a lapse too.
+ */
 @Command(name = "stub-workers")
 public final class StubProcess implements Callable<Integer> {
   static final int WORKERS_PER_RACK = 15;
   static final String LAPSE_PREFIX = "lease lapsed: ";
- static final String DELAY_PREFIX = "control loop delay in ms: ";
+  static final String DELAY_PREFIX = "control loop delay in ms: ";
 
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final int POOL_THREAD_COUNT = 2;
- private static final int WORKERS_PER_LOOP = 100;
- private static final long MIN_LOGGED_DELAY_MILLIS = 50;
+  private static final int WORKERS_PER_LOOP = 100;
+  private static final long MIN_LOGGED_DELAY_MILLIS = 50;
 
   @Option(names = "--first-index", required = true)
   private int firstIndex;
@@ -60,9 +64,11 @@ public final class StubProcess implements Callable<Integer> {
     BitSet leaseHolders = new BitSet();
     while (!parentExit.isDone()) {
       if (workers.size() < workerCount) {
-        if (workers.size() % WORKERS_PER_LOOP == 0) { groups.add(createResources()); }
- StubWorker.Resources resources = groups.get(groups.size() - 1);
-int index = firstIndex + workers.size();
+        if (workers.size() % WORKERS_PER_LOOP == 0) {
+          groups.add(createResources());
+        }
+        StubWorker.Resources resources = groups.get(groups.size() - 1);
+        int index = firstIndex + workers.size();
         workers.add(new StubWorker(formatId(index), "rack-" + index / WORKERS_PER_RACK, resources));
       }
       for (int index = 0; index < workers.size(); index++) {
@@ -73,7 +79,7 @@ int index = firstIndex + workers.size();
         leaseHolders.set(index, hasLease);
       }
       groups.forEach(group -> logDelay(group.controlLoop()));
-Thread.sleep(POLL_INTERVAL_MILLIS);
+      Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     return 0;
   }
@@ -83,23 +89,30 @@ Thread.sleep(POLL_INTERVAL_MILLIS);
   }
 
   private static void logDelay(EventLoop loop) {
- long startNanos = System.nanoTime();
- loop.execute(() -> {
-  long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-  if (delayMillis >= MIN_LOGGED_DELAY_MILLIS) { System.out.println(DELAY_PREFIX + delayMillis); }
- });
-}
+    long startNanos = System.nanoTime();
+    loop.execute(
+        () -> {
+          long delayMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+          if (delayMillis >= MIN_LOGGED_DELAY_MILLIS) {
+            System.out.println(DELAY_PREFIX + delayMillis);
+          }
+        });
+  }
 
-private StubWorker.Resources createResources() throws IOException {
+  private StubWorker.Resources createResources() throws IOException {
     SecuritySettings security =
-        new SecuritySettings(readSecrets("BRAID_CLUSTER_SECRET"), readSecrets("BRAID_ADMIN_TOKEN"), List.of(), null);
-    NodeTls tls = new NodeTls(security, LoopbackPorts.HOST, new BackgroundPool("tls", POOL_THREAD_COUNT));
+        new SecuritySettings(
+            readSecrets("BRAID_CLUSTER_SECRET"), readSecrets("BRAID_ADMIN_TOKEN"), List.of(), null);
+    NodeTls tls =
+        new NodeTls(security, LoopbackPorts.HOST, new BackgroundPool("tls", POOL_THREAD_COUNT));
     Executor executor = new BackgroundPool("http", POOL_THREAD_COUNT);
     return new StubWorker.Resources(
-        coordinatorAddresses, storage,
+        coordinatorAddresses,
+        storage,
         EventLoop.start("control", SystemClock.INSTANCE),
         EventLoop.start("data", SystemClock.INSTANCE),
-        executor, tls,
+        executor,
+        tls,
         new NodeClient(executor, executor, tls, StorageHeader.ofStorage(storage)),
         new StoreResources(StoreSettings.forMemoryBudget(64 << 20), DiskCache.NONE));
   }

@@ -1,44 +1,45 @@
 package dev.braid.benchmarks.stubs;
 
-import dev.braid.core.job.CheckpointRecord;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.braid.core.channel.DeltaStatus;
 import dev.braid.base.runtime.Diagnosis;
-import dev.braid.core.job.Endpoint;
-import dev.braid.server.runtime.EventLoop;
-import java.util.concurrent.Executor;
-import dev.braid.core.host.HostAssignment;
-import dev.braid.server.http.HttpException;
-import dev.braid.core.job.JobPlacement;
-import java.util.List;
-import dev.braid.core.load.LoadMeasurement;
-import dev.braid.server.api.LocalTasks;
-import java.util.Map;
+import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
-import java.util.Optional;
 import dev.braid.core.channel.Outbox;
+import dev.braid.core.channel.Subscription;
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.host.StopProgress;
+import dev.braid.core.host.TaskAssignment;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.load.LoadMeasurement;
+import dev.braid.core.load.TaskLoad;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
-import java.util.Set;
-import dev.braid.core.host.StopProgress;
-import dev.braid.core.channel.Subscription;
-import dev.braid.core.host.TaskAssignment;
-import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
-import dev.braid.core.load.TaskLoad;
-import dev.braid.core.job.TaskMetric;
-import dev.braid.core.placement.TaskPlacement;
-import dev.braid.core.host.TaskReport;
 import dev.braid.core.task.TaskSettings;
-import dev.braid.core.host.TaskState;
-import dev.braid.core.job.TaskStatistics;
+import dev.braid.server.api.LocalTasks;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.transport.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import dev.braid.server.transport.Transport;
+import java.util.function.Consumer;
+
 /**
  * The tasks of a {@link StubWorker}. They report the states of real tasks. Owners and partial tasks
  * also subscribe to every source, at the product's intervals. All run on one event loop.
@@ -50,7 +51,9 @@ final class StubTasks implements LocalTasks {
   private static final double LOOP_CORES = 0.002;
   private static final double TOTAL_CORES = 0.004;
 
-  /** A stub decodes no reply, so it repeats a subscription once, for a source that started later. */
+  /**
+   * A stub decodes no reply, so it repeats a subscription once, for a source that started later.
+   */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The interval of a receiver in a job of 40,000 tasks. */
@@ -76,12 +79,17 @@ final class StubTasks implements LocalTasks {
   private volatile List<TaskAssignment> tasks = List.of();
   private List<JobPlacement> jobs = List.of();
 
-  StubTasks(String address, EventLoop loop, Transport transport, Consumer<List<TaskReport>> reportListener) {
+  StubTasks(
+      String address,
+      EventLoop loop,
+      Transport transport,
+      Consumer<List<TaskReport>> reportListener) {
     this.loop = loop;
     this.transport = transport;
     this.reportListener = reportListener;
     outbox = new Outbox(new Endpoint(address, 0));
-    scheduleAction(ThreadLocalRandom.current().nextLong(STATUS_INTERVAL_NANOS), this::repeatStatuses);
+    scheduleAction(
+        ThreadLocalRandom.current().nextLong(STATUS_INTERVAL_NANOS), this::repeatStatuses);
   }
 
   void applyAssignment(HostAssignment assignment) {
@@ -92,17 +100,30 @@ final class StubTasks implements LocalTasks {
     if (changed.isEmpty()) {
       return;
     }
-    reportListener.accept(changed.stream().map(task -> createReport(task, CheckpointRecord.NONE)).toList());
+    reportListener.accept(
+        changed.stream().map(task -> createReport(task, CheckpointRecord.NONE)).toList());
     sendStatuses(changed);
-    scheduleAction(RETRY_DELAY_NANOS, () -> sendStatuses(changed.stream().filter(tasks::contains).toList()));
-    changed.stream().filter(task -> task.task().kind() == TaskKind.AGGREGATE).forEach(this::scheduleCheckpointRecord);
+    scheduleAction(
+        RETRY_DELAY_NANOS, () -> sendStatuses(changed.stream().filter(tasks::contains).toList()));
+    changed.stream()
+        .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
+        .forEach(this::scheduleCheckpointRecord);
   }
 
   /** Thread-safe. */
   LoadMeasurement createLoadMeasurement() {
-    return LoadMeasurement.ofTasks(0, 1,
+    return LoadMeasurement.ofTasks(
+        0,
+        1,
         tasks.stream()
-            .map(task -> new TaskLoad(TaskPlacement.packKey(task.jobId(), task.task()), 0, LOOP_CORES, TOTAL_CORES, STATE_BYTES))
+            .map(
+                task ->
+                    new TaskLoad(
+                        TaskPlacement.packKey(task.jobId(), task.task()),
+                        0,
+                        LOOP_CORES,
+                        TOTAL_CORES,
+                        STATE_BYTES))
             .toList());
   }
 
@@ -133,10 +154,14 @@ final class StubTasks implements LocalTasks {
 
   @Override
   public CompletableFuture<List<TaskStatistics>> collectStatistics() {
-    return loop.submitQuery(() ->
-        tasks.stream()
-            .map(task -> new TaskStatistics(task.jobId(), task.task(), task.epoch(), METRICS, List.of(), List.of()))
-            .toList());
+    return loop.submitQuery(
+        () ->
+            tasks.stream()
+                .map(
+                    task ->
+                        new TaskStatistics(
+                            task.jobId(), task.task(), task.epoch(), METRICS, List.of(), List.of()))
+                .toList());
   }
 
   /** An owner reports this record with its second checkpoint. Each takes one or two intervals. */
@@ -154,11 +179,18 @@ final class StubTasks implements LocalTasks {
   private TaskReport createReport(TaskAssignment task, CheckpointRecord checkpoints) {
     TaskState state = task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING;
     return new TaskReport(
-        task.jobId(), task.task(), task.epoch(),
+        task.jobId(),
+        task.task(),
+        task.epoch(),
         task.isHandingOver() ? TaskState.STOPPED : state,
-        /* restoredBytes= */ 0, /* cause= */ null, Diagnosis.EXTERNAL, StopProgress.NONE,
+        /* restoredBytes= */ 0,
+        /* cause= */ null,
+        Diagnosis.EXTERNAL,
+        StopProgress.NONE,
         findJob(task).map(job -> job.getTopology().results().size()).orElse(0),
-        /* needsHandover= */ false, checkpoints, List.of());
+        /* needsHandover= */ false,
+        checkpoints,
+        List.of());
   }
 
   private Optional<JobPlacement> findJob(TaskAssignment task) {
@@ -177,21 +209,31 @@ final class StubTasks implements LocalTasks {
         findJob(receiver).ifPresent(job -> addStatuses(job, receiver));
       }
     }
-    outbox.flush((destination, packet) -> transport.sendPacket(destination.address(), destination.loop(), packet));
+    outbox.flush(
+        (destination, packet) ->
+            transport.sendPacket(destination.address(), destination.loop(), packet));
   }
 
   private void addStatuses(JobPlacement job, TaskAssignment receiver) {
-    MessageHeader header = new MessageHeader(MessageType.DELTA_STATUS, receiver.jobId(), receiver.task());
+    MessageHeader header =
+        new MessageHeader(MessageType.DELTA_STATUS, receiver.jobId(), receiver.task());
     long subscriptionId = ((2L * receiver.epoch() + 1) << Integer.SIZE) + 1;
     for (int partition = 0; partition < job.getTopology().countSources(); partition++) {
       TaskId source = TaskId.ofSource(partition);
       Endpoint endpoint = job.getEndpoint(source);
       if (endpoint != null) {
-        outbox.addMessage(endpoint, header, source,
+        outbox.addMessage(
+            endpoint,
+            header,
+            source,
             new DeltaStatus(
                 new Subscription(job.getEpoch(source), subscriptionId),
-                /* cursor= */ 0, /* leaderEpoch= */ -1, CREDIT_BYTES, /* retainedCursor= */ 0,
-                /* isRecovering= */ false, /* mayBeTruncated= */ false));
+                /* cursor= */ 0,
+                /* leaderEpoch= */ -1,
+                CREDIT_BYTES,
+                /* retainedCursor= */ 0,
+                /* isRecovering= */ false,
+                /* mayBeTruncated= */ false));
       }
     }
   }

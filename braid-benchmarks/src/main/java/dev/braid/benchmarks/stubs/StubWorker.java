@@ -1,35 +1,35 @@
 package dev.braid.benchmarks.stubs;
 
+import dev.braid.cli.cluster.LoopbackPorts;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlSettings;
-import dev.braid.server.runtime.EventLoop;
-import java.util.concurrent.Executor;
-import dev.braid.server.transport.Handshake;
-import dev.braid.core.health.HealthProber;
-import dev.braid.server.http.HttpServer;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
-import dev.braid.cli.cluster.LoopbackPorts;
-import dev.braid.server.api.NodeClient;
-import dev.braid.core.placement.NodeInfo;
-import dev.braid.server.security.NodeTls;
-import org.jspecify.annotations.Nullable;
-import dev.braid.server.http.Router;
-import java.util.concurrent.ScheduledFuture;
-import java.security.SecureRandom;
-import dev.braid.server.runtime.SocketAcceptor;
-import java.util.SplittableRandom;
-import dev.braid.server.http.StorageHeader;
-import dev.braid.state.store.StoreResources;
-import dev.braid.server.runtime.SystemClock;
 import dev.braid.core.host.TaskReport;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.worker.WorkerAgent;
+import dev.braid.server.api.NodeClient;
+import dev.braid.server.api.WorkerRoutes;
+import dev.braid.server.http.HttpServer;
+import dev.braid.server.http.Router;
+import dev.braid.server.http.StorageHeader;
+import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
+import dev.braid.server.security.NodeTls;
+import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
-import dev.braid.core.worker.WorkerAgent;
-import dev.braid.server.api.WorkerRoutes;
+import dev.braid.state.store.StoreResources;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A worker with the product's agent, transports, TLS and HTTP routes, whose tasks are {@link
  * StubTasks}. Many of them share the threads of one {@link Resources}.
@@ -39,8 +39,14 @@ final class StubWorker {
 
   /** What a group of stub workers shares. {@code storage} is the store's normalized URI. */
   record Resources(
-      List<String> coordinatorAddresses, String storage, EventLoop controlLoop, EventLoop dataLoop,
-      Executor executor, NodeTls tls, NodeClient client, StoreResources storeResources) {}
+      List<String> coordinatorAddresses,
+      String storage,
+      EventLoop controlLoop,
+      EventLoop dataLoop,
+      Executor executor,
+      NodeTls tls,
+      NodeClient client,
+      StoreResources storeResources) {}
 
   private final Resources resources;
   private final String address;
@@ -48,17 +54,25 @@ final class StubWorker {
   private final StubTasks tasks;
   private @Nullable ScheduledFuture<?> scheduledStep;
   private long scheduledStepNanos;
+  private boolean isStepQueued;
 
   /** Binds two loopback ports, and registers with the coordinators. */
   StubWorker(String id, String rack, Resources resources) throws IOException {
     this.resources = resources;
     EventLoop dataLoop = resources.dataLoop();
-    SocketAcceptor nodeAcceptor = SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
-    SocketAcceptor httpAcceptor = SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+    SocketAcceptor nodeAcceptor =
+        SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+    SocketAcceptor httpAcceptor =
+        SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
     address = formatAddress(nodeAcceptor);
-    Transport data = new Transport(dataLoop, resources.executor(), new TaskConnections(), resources.tls());
+    Transport data =
+        new Transport(dataLoop, resources.executor(), new TaskConnections(), resources.tls());
     Transport control =
-        new Transport(resources.controlLoop(), resources.executor(), new ControlConnections(), resources.tls());
+        new Transport(
+            resources.controlLoop(),
+            resources.executor(),
+            new ControlConnections(),
+            resources.tls());
     tasks = new StubTasks(address, dataLoop, data, this::reportTasks);
     agent =
         new WorkerAgent(
@@ -71,7 +85,7 @@ final class StubWorker {
             tasks.getLoopCount(),
             resources.coordinatorAddresses(),
             resources.storeResources(),
-            new StubProber(this::callAgent, data),
+            new StubProber(this::callAgent),
             (loopIndex, assignment) -> dataLoop.execute(() -> tasks.applyAssignment(assignment)));
     data.acceptConnections(nodeAcceptor);
     Router router = new Router();
@@ -93,7 +107,10 @@ final class StubWorker {
 
   private void scheduleLoadReports() {
     var unused =
-        resources.controlLoop().getIoLoop().scheduleWithFixedDelay(
+        resources
+            .controlLoop()
+            .getIoLoop()
+            .scheduleWithFixedDelay(
                 () -> agent.reportLoad(tasks.createLoadMeasurement()),
                 ThreadLocalRandom.current().nextLong(LOAD_REPORT_INTERVAL_MILLIS),
                 LOAD_REPORT_INTERVAL_MILLIS,
@@ -105,14 +122,21 @@ final class StubWorker {
   }
 
   private void callAgent(Runnable call) {
-    resources.controlLoop().execute(() -> {
-      call.run();
-      stepAgent();
-    });
+    resources
+        .controlLoop()
+        .execute(
+            () -> {
+              call.run();
+              if (!isStepQueued) {
+                isStepQueued = true;
+                resources.controlLoop().execute(this::stepAgent);
+              }
+            });
   }
 
   /** A loop has one state machine, which would step all agents for each message to one of them. */
   private void stepAgent() {
+    isStepQueued = false;
     long dueNanos = agent.step();
     if (scheduledStep != null) {
       if (scheduledStepNanos <= dueNanos) {
@@ -122,12 +146,16 @@ final class StubWorker {
     }
     scheduledStepNanos = dueNanos;
     scheduledStep =
-        resources.controlLoop().getIoLoop().schedule(
+        resources
+            .controlLoop()
+            .getIoLoop()
+            .schedule(
                 () -> {
                   scheduledStep = null;
                   stepAgent();
                 },
-                Math.max(dueNanos, SystemClock.INSTANCE.getNanos()) - SystemClock.INSTANCE.getNanos(),
+                Math.max(dueNanos, SystemClock.INSTANCE.getNanos())
+                    - SystemClock.INSTANCE.getNanos(),
                 TimeUnit.NANOSECONDS);
   }
 
@@ -136,7 +164,9 @@ final class StubWorker {
     public Handshake createHandshake() {
       String clusterId = Long.toHexString(agent.getClusterState().getClusterId());
       return new Handshake(
-          "task traffic of the cluster %s on the storage %s".formatted(clusterId, resources.storage()), address);
+          "task traffic of the cluster %s on the storage %s"
+              .formatted(clusterId, resources.storage()),
+          address);
     }
 
     @Override

@@ -1,0 +1,56 @@
+# Testing scale cheaply
+
+## The problem
+
+A run of 272 workers on 166 machines was exact, and passed P1, P2, P4 and P5. Yet 972 of its 5,006 tasks restarted, where the faults had hit under 100. The check had
+looked at a second job with 8 owners, and it excused every planned move. The run had almost no state, read through four workers, and left no profile of threads.
+Anything that 2,000 workers cost the coordinators could be seen only with hundreds of machines.
+
+All figures below are single runs on 4 cores of a shared machine, with JDK 17.
+
+## A stub cluster
+
+| Option | Result |
+| --- | --- |
+| 2,000 real workers | Not tried: an idle one has about 230 MB resident, so 460 GB. |
+| The simulator | It counts messages, but has no sockets, TLS or threads, which are the cost. |
+| Stubs that write heartbeats themselves | Not tried. They would be cheapest, but each change of a control message would break them. |
+| The real `WorkerAgent`, `Transport` and `WorkerRoutes`, with stub tasks | Chosen. Only two handshake scopes, the subscription id and the status interval repeat the product. `ScaleRunIT` runs the benchmark. |
+
+What went wrong:
+
+- **Stubs first probed their links as real workers do.** With 272 workers, the job's start saturated the cores. A shared loop was 12.7 s late, 184 sessions were revoked, the source workers were
+  relieved, and the job did not run within three minutes. A second attempt started in 11.7 s, and stayed saturated. Stubs now answer their own probes, step once for a batch of messages, and use only the first compiler. These three changes were not measured alone.
+- **A lapsed lease need not be the coordinator's fault.** With only 40 workers, 15 leases lapsed during a saturated start. So each phase reports the longest delay of the stubs' own loops, and is marked if
+  the cores or such a loop were saturated.
+- In thread dumps during the start, the stubs' loops were in `ClusterState.applyChange`, `LinkMonitor` and socket writes. Every agent applies every change, which is tasks times workers. Sharing one state would need a change of the product.
+
+RESULTS
+
+## Checking the main job's history
+
+| Option | Result |
+| --- | --- |
+| Record the main job as the black box does | 70 MB a minute at 4,000 events/s would be about 500 GB for ten minutes at 3 million. |
+| Add the black box's 48 columns to the main job | It would no longer be the main job. |
+| Tracked keys in the main job, with one bit of `revenue_cents` for each event, checked on arrival | Chosen. It needs two words for each key, and one time for each tracked event. |
+
+2,000 keys are active in each view. A lost machine with 40 of 39,000 owners so has about four of them, and a lost source has 40 in each view. The unique probes, which time P3, sample all pairs of a source and an owner.
+
+The first version had one set of published events for each key. It reported 756 false violations of P2, because the topic may be behind HTTP. The topic now has its own set.
+
+P4 needs to know where a task was when a fault hit. The black box lists the tasks four times a second, but one listing of 40,000 tasks costs a coordinator seconds. So the driver compares the epochs of two
+listings, and lets only the status's recoveries explain them. A recovery that it misses makes the check fail, never pass.
+
+## Seeding state
+
+780 GB through Kafka would be 18 billion events. The large-state benchmark already wrote checkpoints directly, but it groups one population by owner in memory, and holds each task with a request of its own.
+`seed` cancels the job once instead, and computes each owner's keys alone. Drawing keys until one hashes to the owner would take 19,500 hashes for each. MurmurHash2 is invertible, so the last four bytes
+are solved for a hash that selects the owner, and about one solution in 50 is ASCII text. Two seeders wrote 5.1 million rows and 220 MB to MinIO in 5.1 s.
+
+The first version took the sum's word from the stored row's width, which has one more word than the view's layout. The driver's read of a seeded row found that at once.
+
+## Threads
+
+Linux keeps 15 characters of a thread's name, and a node's threads start with its id, so `127.251.7.3-0-t` named two different threads. One `jcmd Thread.print` after the run gives the full
+names without a safepoint during it. The samples stay in the data directory, so that the reports of 1,000 machines remain small.
