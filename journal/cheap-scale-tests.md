@@ -24,8 +24,15 @@ What went wrong:
 - **A lapsed lease need not be the coordinator's fault.** With only 40 workers, 15 leases lapsed during a saturated start. So each phase reports the longest delay of the stubs' own loops, and is marked if
   the cores or such a loop were saturated.
 - In thread dumps during the start, the stubs' loops were in `ClusterState.applyChange`, `LinkMonitor` and socket writes. Every agent applies every change, which is tasks times workers. Sharing one state would need a change of the product.
+- **The real workers were the only slow ones.** On one core, four of four runs with 32 workers failed: the source worker was relieved for its threads, and its source went to a stub. Stubs now report a lag of 110 ms, at which the coordinators relieve nobody for that. Four of four runs then passed.
 
-RESULTS
+| Size | Phase | Result |
+| --- | --- | --- |
+| 100 workers, 1,976 tasks, 2 source workers, MinIO | `idle`, not saturated | A real worker with 24 tasks took 0.052 cores, and a coordinator's network thread 10%. |
+| | `rack-loss`, not saturated | 296 tasks were placed 220 ms after the kill, and fenced after 939 ms. |
+| | `start`, `load`, `status`: **saturated** | The job ran after 5.3 s. All 3,662 checked keys were exact. |
+| 272 workers, with link probes | `no-job`, not saturated | A coordinator's network thread took 22%. |
+| 2,000 workers, with link probes | `no-job`: **saturated** | All became live, the stubs took 2.5 cores, and leases lapsed continually. The submission failed, because the coordinator was not ready. |
 
 ## Checking the main job's history
 

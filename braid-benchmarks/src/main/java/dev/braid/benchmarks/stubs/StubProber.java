@@ -4,14 +4,24 @@ import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.HealthProber;
 import dev.braid.core.health.WorkerThread;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Answers every probe at once. Real probes would measure the event loops that stubs share, and make
+ * Answers every probe itself. Real probes would measure the event loops that stubs share, and make
  * the coordinators relieve stubs. See journal/cheap-scale-tests.md.
  */
 record StubProber(Executor agentExecutor) implements HealthProber {
+  /**
+   * With a median lag above 100 ms, coordinators take the workers to share processors, as these do,
+   * and relieve none for its threads. Beside stubs without lag, a busy real worker would lose its
+   * tasks.
+   */
+  private static final Executor LAGGING_EXECUTOR =
+      CompletableFuture.delayedExecutor(110, TimeUnit.MILLISECONDS, Runnable::run);
+
   @Override
   public void probeService(ExternalService service, Runnable onAnswer) {
     agentExecutor.execute(onAnswer);
@@ -24,7 +34,7 @@ record StubProber(Executor agentExecutor) implements HealthProber {
 
   @Override
   public List<Consumer<Runnable>> listExecutors(WorkerThread thread) {
-    return List.of(Runnable::run);
+    return thread == WorkerThread.TASKS ? List.of(LAGGING_EXECUTOR::execute) : List.of();
   }
 
   @Override

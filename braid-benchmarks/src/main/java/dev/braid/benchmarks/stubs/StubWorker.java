@@ -20,6 +20,7 @@ import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import dev.braid.state.store.StoreResources;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -61,9 +62,9 @@ final class StubWorker {
     this.resources = resources;
     EventLoop dataLoop = resources.dataLoop();
     SocketAcceptor nodeAcceptor =
-        SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+        SocketAcceptor.bind(dataLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     SocketAcceptor httpAcceptor =
-        SocketAcceptor.bind(dataLoop, new InetSocketAddress(LoopbackPorts.HOST, 0));
+        SocketAcceptor.bind(dataLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     address = formatAddress(nodeAcceptor);
     Transport data =
         new Transport(dataLoop, resources.executor(), new TaskConnections(), resources.tls());

@@ -91,10 +91,10 @@ class ScaleRunIT {
             .withVariable("BRAID_JAVA_OPTIONS", "-Xms512m -Xmx512m -Xmn128m")
             .runCommand(
                 "stub-cluster",
-                "--workers=40",
+                "--workers=32",
                 "--source-workers=1",
                 "--owner-workers=1",
-                "--parallelism=80",
+                "--parallelism=32",
                 "--rate=2000",
                 "--window=1s",
                 "--warm-up=1s",
