@@ -24,6 +24,9 @@ final class Convergence {
   private static final long POLL_INTERVAL_NANOS = 300 * MILLISECOND;
   private static final long MAX_COMPLETE_THROUGH_AGE_MILLIS = 2000;
 
+  /** A healthy cluster has written the checkpoints for a skip long before so many repairs. */
+  private static final int FINAL_REFUSAL_COUNT = 30;
+
   private final Simulation simulation;
   private final PromiseCheckers checkers;
   private final SimulatedCluster cluster;
@@ -38,9 +41,11 @@ final class Convergence {
   boolean runUntilConverged() {
     SimulationContext context = simulation.getContext();
     context.trace().recordEvent("simulation", "waiting for convergence");
+    checkers.getTaskFailure().resetRefusalCount();
     long deadlineNanos = context.getNanos() + Simulation.TIMEOUT_NANOS;
     for (Violation pending = findPendingWork(); pending != null; pending = findPendingWork()) {
-      if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()) {
+      if (!checkers.getTaskFailure().getPermittedFailures().isEmpty()
+          || checkers.getTaskFailure().getRefusalCount() >= FINAL_REFUSAL_COUNT) {
         return false;
       }
       if (context.getNanos() > deadlineNanos) {

@@ -6,6 +6,7 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.FailoverSchedule;
 import dev.braid.simulation.fault.FaultSchedule;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.fault.SkipFaults;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.Coverage;
 import dev.braid.simulation.runtime.SeededRandom;
@@ -221,6 +222,7 @@ public record SeedRun(
               random.drawBetween(SECOND, MAX_DAMAGE_DELAY_NANOS),
               () -> damage.inject(simulation, random));
     }
+    new SkipFaults(simulation, random).startInjecting();
     new RepairOperator(simulation, random, !damages.stream().allMatch(Damage::isLossless))
         .startRepairing();
   }

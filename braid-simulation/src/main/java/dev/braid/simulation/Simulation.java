@@ -9,6 +9,7 @@ import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.simulation.checker.ForwardOnlyChecker;
 import dev.braid.simulation.checker.MemoryChecker;
 import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.checker.PromiseCheckers;
@@ -167,8 +168,7 @@ public final class Simulation {
     KeyHistory history =
         producer.getKey(job.getPlan().sinks().get(sink).view(), new String(key, UTF_8));
     if (value.length == 0) {
-      checkers.getExactlyOnce().checkTombstone(sink, history);
-      return;
+      throw new Violation(ForwardOnlyChecker.class, history + " has a tombstone in results" + sink);
     }
     checkers.checkObservation(
         new Observation.Result(history, sink, partition, job.decodeJson(value)));

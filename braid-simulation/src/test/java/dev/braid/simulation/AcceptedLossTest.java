@@ -3,7 +3,6 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -22,26 +21,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the rows hold after a repair with an accepted loss. */
+/** An operator accepts every loss. The job continues without a lower row, or stays stopped. */
 class AcceptedLossTest {
   private ScriptedJob job = new ScriptedJob();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resultTopicGetsTheRowOfAKeyThatHasLostPublishedEvents(boolean failsSource) {
+  void resultTopicKeepsTheRowOfAKeyWhosePublishedEventsAreLost(boolean failsSource) {
     job.produceKeyEvents(1);
     job.simulation.runFor(5 * SECOND);
 
     losePublishedEvent(failsSource);
 
-    assertThat(readVersion()).isOne();
-    assertThat(getLastResultVersion()).isOne();
+    job.assertKeyStaysUnavailable(SECOND);
+    assertThat(getLastResultVersion()).isEqualTo(2);
   }
 
   @ParameterizedTest
   @CsvSource({"true, 0", "true, 7", "false, 0", "false, 7"})
-  void resultTopicGetsTheRowThatAPartialTasksGapHasLowered(
-      boolean resetsTask, int ownerHoldSeconds) {
+  void resultTopicKeepsTheRowWhoseSplitEventsAreLost(boolean resetsTask, int ownerHoldSeconds) {
     TaskId partial = job.partials.get(0);
     List<Interceptor<?>.Hold> puts = publishUnsavedSplitEvents();
     job.faults.restartTask(job.owner, ownerHoldSeconds * SECOND);
@@ -57,47 +55,42 @@ class AcceptedLossTest {
     }
     job.simulation.runFor(5 * SECOND);
 
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
 
-    assertTopicHasLoweredRow();
+    assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
   }
 
   @Test
-  void resultTopicHasNoRowOfAKeyThatHasLostAllItsEvents() {
+  void resultTopicKeepsTheRowOfAKeyWhoseEventsAreAllLost() {
     job.produceColdEvents(0, 1);
     job.simulation.runFor(5 * SECOND);
 
     losePublishedEvent(/* failsSource= */ true);
 
-    assertThat(readVersion()).isZero();
-    assertThat(getLastResultVersion()).isZero();
-
     job.produceKeyEvents(1);
-    job.assertConverges();
+    job.assertKeyStaysUnavailable(5 * SECOND);
     assertThat(getLastResultVersion()).isOne();
   }
 
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "false, 1", "true, 1"})
-  void searchForRemovedKeysIsRepeatedAfterARestart(boolean restartsSink, int newEventCount) {
+  void restartRemovesNoKeyOfAnOwnerThatKafkaCannotRebuild(boolean restartsSink, int newEventCount) {
     job.produceKeyEvents(1);
     job.simulation.runFor(5 * SECOND);
     job.getInputLog().deleteRecordsBefore(1);
-    var queries = job.holdPackets(MessageType.READ_QUERY, List.of(job.sink));
+
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
     new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
-    job.runUntilHeld(queries);
+
     job.produceKeyEvents(newEventCount);
     job.simulation.runFor(5 * SECOND);
 
     job.restartTasks(restartsSink ? job.sink : job.owner);
     job.simulation.runFor(SECOND);
-    queries.releaseItems();
+    RepairOutcomes.assertRefused(job);
 
-    job.simulation.runFor(5 * SECOND);
-    job.assertConverges();
-    assertThat(readVersion()).isEqualTo(newEventCount);
-    assertThat(getLastResultVersion()).isEqualTo(newEventCount);
+    job.assertKeyStaysUnavailable(SECOND);
+    assertThat(getLastResultVersion()).isOne();
   }
 
   @ParameterizedTest
@@ -109,7 +102,7 @@ class AcceptedLossTest {
     job.simulation.runFor(5 * SECOND);
     Runnable electFirstLeader = job.getInputLog().detachReplica();
     Damage.truncatePartition(job.simulation, 0, 3);
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
     job.produceColdEvents(0, replacementCount);
     job.simulation.runFor(5 * SECOND);
 
@@ -130,16 +123,13 @@ class AcceptedLossTest {
     job.getInputLog().deleteRecordsBefore(1);
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
 
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
 
-    expectFailure(
-        "An accepted gap can omit up to 4,095 records that Kafka still has",
-        "but was: 0L",
-        () -> assertThat(readVersion()).isEqualTo(1L));
+    assertThat(readVersion()).isOne();
   }
 
   @Test
-  void rebuiltPartialTaskCountsTheEventsOfItsOutage() {
+  void partialTaskThatKafkaCannotRebuildSkipsNoEventOfItsOutage() {
     TaskId partial = job.partials.get(0);
     job.produceKeyEvents(4 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
@@ -148,12 +138,9 @@ class AcceptedLossTest {
     job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
     job.produceKeyEvents(2 * BLOCK_SIZE);
 
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
 
-    expectFailure(
-        "A partial task that Kafka cannot rebuild loses the events of its outage",
-        "but was: 40L",
-        () -> assertThat(readVersion()).isEqualTo(6L * BLOCK_SIZE));
+    assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
   }
 
   @Test
@@ -163,7 +150,7 @@ class AcceptedLossTest {
     job.getInputLog().makeUnreadable(2 * BLOCK_SIZE, 4 * BLOCK_SIZE);
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
 
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
 
     assertOwnerKeepsSplitEvents();
   }
@@ -222,12 +209,9 @@ class AcceptedLossTest {
     job.restartTasks(partial);
     job.simulation.runFor(5 * SECOND);
 
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
 
-    expectFailure(
-        "A partial task whose replay goes unrecognized can lower hot keys",
-        "version of the split key",
-        this::assertOwnerKeepsSplitEvents);
+    assertOwnerKeepsSplitEvents();
   }
 
   @ParameterizedTest
@@ -235,11 +219,9 @@ class AcceptedLossTest {
   void ownerKeepsTheEventsOfAPartialTaskWhoseSecondReplayIsUnreadable(boolean restoresBackup) {
     TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
-    if (!restoresBackup) {
-      job.getInputLog().makeUnreadable(2 * BLOCK_SIZE, 4 * BLOCK_SIZE);
-    }
+
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
     splitKeyAndCheckpoint();
     Map<String, byte[]> backup = job.copyObjects(partial);
     splitKeyAndCheckpoint();
@@ -250,20 +232,17 @@ class AcceptedLossTest {
     }
 
     job.simulation.runFor(15 * SECOND);
-    job.assertConverges();
+    RepairOutcomes.assertRefused(job);
 
-    expectFailure(
-        "A partial task whose replay goes unrecognized can lower hot keys",
-        "version of the split key",
-        this::assertOwnerKeepsSplitEvents);
+    assertOwnerKeepsSplitEvents();
   }
 
   @Test
-  void partialTaskSkipsAGapWithoutAResetOnceItsRebuildHasEnded() {
+  void rebuiltPartialTaskSkipsNoDeletedRecord() {
     TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
     job.faults.restartTask(partial, 8 * SECOND);
     job.simulation.runFor(SECOND);
     job.produceColdEvents(0, 4 * BLOCK_SIZE);
@@ -273,9 +252,10 @@ class AcceptedLossTest {
     job.restartTasks(SOURCE);
     job.simulation.runFor(15 * SECOND);
 
-    job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of PARTIAL after DELETED")).isOne();
-    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isZero();
+    RepairOutcomes.assertRefused(job);
+
+    assertThat(job.getState(partial)).isEqualTo(TaskState.FAILED);
+    assertOwnerKeepsSplitEvents();
   }
 
   @ParameterizedTest
@@ -316,14 +296,13 @@ class AcceptedLossTest {
       job.restartTasks(partial);
       job.simulation.runFor(SECOND);
     }
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
 
-    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isZero();
-    assertOwnerKeepsSplitEvents();
+    splitKeyAndCheckpoint();
   }
 
   @Test
-  void partialTaskThatWasRebuiltAndThenResetCrossesAGapWithoutAnotherReset() {
+  void sourceSkipsNothingWhileAPartialTaskHasNoState() {
     TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
@@ -333,17 +312,11 @@ class AcceptedLossTest {
     job.getInputLog().deleteRecordsBefore(1);
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
     job.simulation.runFor(3 * SECOND);
-    // The reset task cannot subscribe, so it stays before its barrier.
-    var statuses = job.holdPackets(MessageType.DELTA_STATUS, List.of(partial));
     repairOnce();
-    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isOne();
-
     deleteUnreadInput();
-    repairOnce();
-    statuses.dropItems();
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
 
-    assertThat(job.simulation.getTopology().repairs().countResets(partial)).isOne();
+    assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
     assertOwnerKeepsSplitEvents();
   }
 
@@ -377,7 +350,7 @@ class AcceptedLossTest {
     job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
     reports.dropItems();
     rows.dropItems();
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
 
     assertThat(job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, windowKey))
         .isOne();
@@ -402,7 +375,7 @@ class AcceptedLossTest {
     Damage.truncatePartition(job.simulation, 0, truncationOffset);
     job.produceColdEvents(0, replacementCount);
     job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
-    repairUntilConverged();
+    RepairOutcomes.assertRepaired(job);
 
     electFirstLeader.run();
     // The append ends the source's long poll.
@@ -429,7 +402,7 @@ class AcceptedLossTest {
     job.restartTasks(SOURCE, job.owner);
     ownerPuts.dropItems();
     sourcePuts.dropItems();
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
   }
 
   /** Injects {@code fault} after a checkpoint in a partial task's replay, and repairs the job. */
@@ -460,7 +433,7 @@ class AcceptedLossTest {
 
     fault.run();
     laterFetches.releaseItems();
-    repairUntilConverged();
+    RepairOutcomes.assertRefused(job);
   }
 
   /**
@@ -501,28 +474,20 @@ class AcceptedLossTest {
     job.restartTasks(SOURCE);
   }
 
-  private void assertTopicHasLoweredRow() {
-    assertThat(readVersion()).isEqualTo(job.key.getEvents().size() - BLOCK_SIZE);
-    assertThat(getLastResultVersion()).as("last version in the topic").isEqualTo(readVersion());
-  }
-
   private void splitKeyAndCheckpoint() {
     job.produceKeyEvents(10 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
     assertThat(readVersion()).isEqualTo(job.key.getEvents().size());
   }
 
-  /** The new events make the partial task send its row, which replaces the owner's slot. */
+  /** The new events would make a partial task with a lower row replace the owner's slot. */
   private void assertOwnerKeepsSplitEvents() {
+    int eventCount = job.key.getEvents().size();
+    assertThat(readVersion()).as("version of the split key").isEqualTo(eventCount);
     job.produceKeyEvents(12 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
-    assertThat(readVersion()).as("version of the split key").isEqualTo(job.key.getEvents().size());
-  }
-
-  private void repairUntilConverged() {
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
-    job.simulation.runFor(15 * SECOND);
-    job.assertConverges();
+    // The checker of P2 compares this read's events with those of the last one.
+    assertThat(readVersion()).as("version of the split key").isGreaterThanOrEqualTo(eventCount);
   }
 
   private long readVersion() {

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,141 +51,6 @@ class BackupScheduleTest {
   private ScriptedJob job = new ScriptedJob();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupFromBeforeAPartialTasksResetNeedsAnAcceptedLoss(boolean wasOwnerRebuilt) {
-    splitKeyAndCheckpoint();
-    startRepairing(true);
-    if (wasOwnerRebuilt) {
-      rebuildTask(job.owner);
-    }
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    long resetOffset = resetPartialTask();
-
-    restoreBackup(job.owner, backup);
-
-    job.assertConverges();
-    assertThat(listGapEnds(job.owner)).contains(resetOffset);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "1, true", "2, true"})
-  void backupRestoresTheResultRowThatARebuildHasLowered(
-      int deletedEventCount, boolean restartsBeforeDelivery) {
-    job.produceKeyEvents(2);
-    job.simulation.runFor(5 * SECOND);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    rebuildOwnerWithLoss(deletedEventCount);
-    assertReadAndResultVersion(2 - deletedEventCount);
-    var rows = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
-
-    restoreBackup(job.owner, backup);
-    job.simulation.runFor(5 * SECOND);
-    restartOwner(restartsBeforeDelivery ? 1 : 0);
-    rows.releaseItems();
-
-    assertReadAndResultVersion(2);
-  }
-
-  @Test
-  void resultTopicFollowsBackupsFromBeforeAndAfterARebuildWithLoss() {
-    job.produceKeyEvents(2);
-    job.simulation.runFor(5 * SECOND);
-    Map<String, byte[]> exactBackup = job.copyObjects(job.owner);
-    rebuildOwnerWithLoss(1);
-    Map<String, byte[]> lossyBackup = job.copyObjects(job.owner);
-    // The sink fails on the lower row until a repair, so it must be in the fault scope.
-    job.restartTasks(job.sink);
-
-    restoreBackup(job.owner, exactBackup);
-    assertReadAndResultVersion(2);
-    restoreBackup(job.owner, lossyBackup);
-
-    expectFailure(
-        "A backup that follows a job's last gap does not correct the result topic",
-        "last version in the topic",
-        () -> assertReadAndResultVersion(1));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupFromAfterAGapRestoresTheResultRowThatALaterRebuildHasLowered(boolean hasSourceGap) {
-    job.produceKeyEvents(2);
-    job.simulation.runFor(5 * SECOND);
-    if (hasSourceGap) {
-      startRepairing(true);
-      job.getInputLog().deleteRecordsBefore(2);
-      rebuildTask(SOURCE);
-    } else {
-      Map<String, byte[]> firstBackup = job.copyObjects(job.owner);
-      rebuildOwnerWithLoss(2);
-      restoreBackup(job.owner, firstBackup);
-    }
-    job.produceKeyEvents(1);
-    assertReadAndResultVersion(3);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    rebuildTask(job.owner);
-    assertReadAndResultVersion(1);
-
-    restoreBackup(job.owner, backup);
-
-    assertReadAndResultVersion(3);
-  }
-
-  @Test
-  void epochWithoutACheckpointResendsNoRowsAfterAnEarlierGap() {
-    job.produceKeyEvents(2);
-    job.simulation.runFor(5 * SECOND);
-    rebuildOwnerWithLoss(1);
-    job.produceKeyEvents(1);
-    assertReadAndResultVersion(2);
-    job.holdStoreRequests(job.owner, "put", "");
-    job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
-
-    restartOwner(2);
-
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
-    assertThat(job.getMetric(job.owner, TaskMetric.SPILLED_EDGES)).as("spilled edges").isZero();
-    assertThat(job.getMetric(job.owner, TaskMetric.UNCONFIRMED_ROWS)).as("resent rows").isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newerBackupRestoresTheResultRowThatAnOlderOneHasLowered(boolean hasSourceGap) {
-    List<Map<String, byte[]>> backups = new ArrayList<>();
-    for (int index = 0; index < 2; index++) {
-      job.produceKeyEvents(1);
-      job.simulation.runFor(5 * SECOND);
-      backups.add(job.copyObjects(job.owner));
-    }
-    startRepairing(true);
-    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
-    if (hasSourceGap) {
-      rebuildTask(SOURCE);
-    }
-    restoreBackup(job.owner, backups.get(0));
-    assertReadAndResultVersion(1);
-
-    restoreBackup(job.owner, backups.get(1));
-
-    assertReadAndResultVersion(2);
-  }
-
-  @Test
-  void backupFromAfterAPartialTasksResetIsExact() {
-    startRepairing(true);
-    resetPartialTask();
-    splitKeyAndCheckpoint();
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    splitKeyAndCheckpoint();
-
-    restoreBackup(job.owner, backup);
-
-    job.readUntilKeyIsCurrent();
-    job.assertConverges();
-    assertThat(listGapEnds(job.owner)).isEmpty();
-  }
-
-  @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void ownerRecoversExactlySoonAfterAPartialTasksReset(int restartCount) {
     startJobWithLongCheckpointInterval();
@@ -197,26 +61,6 @@ class BackupScheduleTest {
 
     assertThat(listGapEnds(job.owner)).isEmpty();
     assertKeyHasAllEvents();
-  }
-
-  @Test
-  void ownerThatReachesTheResetOffsetLateRecoversWithoutAnotherRepair() {
-    startJobWithLongCheckpointInterval();
-    startRepairing(true);
-    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
-    job.produceColdEvents(0, 50);
-    job.simulation.runFor(SECOND);
-    job.getInputLog().deleteRecordsBefore(1);
-    rebuildTask(job.partials.get(0));
-    frames.releaseItems();
-    job.simulation.runFor(5 * SECOND);
-
-    job.holdStoreRequests(job.owner, "put", "");
-    restartOwner(2);
-
-    assertThat(listGapEnds(job.partials.get(0))).isNotEmpty();
-    assertThat(listGapEnds(job.owner)).isEmpty();
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
   }
 
   @Test
@@ -232,67 +76,6 @@ class BackupScheduleTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
     assertKeyHasAllEvents();
-  }
-
-  @Test
-  void ownerThatIsDownDuringAPartialTasksResetNeedsNoSecondRepair() {
-    startJobWithLongCheckpointInterval();
-    resetPartialTask();
-    job.holdStoreRequests(job.owner, "put", "");
-    restartOwner(1);
-    job.faults.restartTask(job.owner, 5 * SECOND);
-    job.simulation.runFor(SECOND);
-    job.produceColdEvents(0, 50);
-
-    startRepairing(true);
-    job.simulation.runFor(15 * SECOND);
-
-    assertThat(listGapEnds(job.partials.get(0))).isNotEmpty();
-    assertThat(listGapEnds(job.owner)).isEmpty();
-    assertKeyHasAllEvents();
-  }
-
-  @Test
-  void ownerThatRestartsWithAnUnreadablePartialTaskKeepsTheEarlierSplitEvents() {
-    startJobWithLongCheckpointInterval();
-    splitKeyAndCheckpoint();
-    job.getInputLog().deleteRecordsBefore(1);
-
-    job.faults.restartTask(job.owner, 2 * SECOND);
-    rebuildTask(job.partials.get(0));
-    startRepairing(true);
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isPositive();
-    expectFailure(
-        "An owner that crashes together with an unreadable partial task loses earlier split events",
-        "version of the split key",
-        this::assertKeyHasAllEvents);
-  }
-
-  @Test
-  void backupsOfASourceAndAnOwnerNeedAnAcceptedLossEachTimeTheyCrossAGap() {
-    job.produceKeyEvents(1);
-    job.simulation.runFor(5 * SECOND);
-    startRepairing(true);
-    Map<String, byte[]> ownerBackup = job.copyObjects(job.owner);
-    Map<String, byte[]> sourceBackup = job.copyObjects(SOURCE);
-    job.produceKeyEvents(1);
-    job.simulation.runFor(5 * SECOND);
-    long gapEndOffset = job.getInputLog().getEndOffset();
-    job.getInputLog().deleteRecordsBefore(gapEndOffset);
-    rebuildTask(SOURCE);
-
-    for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
-      job.faults.restartTask(job.owner, 3 * SECOND);
-      job.simulation.runFor(SECOND);
-      replaceObjects(job.owner, ownerBackup);
-      restoreBackup(SOURCE, sourceBackup);
-      job.simulation.runFor(15 * SECOND);
-
-      assertThat(listGapEnds(job.owner)).hasSize(restoreCount).containsOnly(gapEndOffset);
-    }
-    job.assertConverges();
   }
 
   @Test
@@ -317,80 +100,6 @@ class BackupScheduleTest {
   }
 
   @Test
-  void rebuildAfterAPartialTasksResetNamesTheSplitEventsThatItLoses() {
-    startRepairing(true);
-    long resetOffset = resetPartialTask();
-
-    rebuildTask(job.owner);
-
-    job.assertConverges();
-    assertThat(listGapEnds(job.owner)).contains(resetOffset);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupFromBeforeASourcesGapNeedsAnAcceptedLoss(boolean wasOwnerRebuilt) {
-    splitKeyAndCheckpoint();
-    startRepairing(true);
-    if (wasOwnerRebuilt) {
-      rebuildTask(job.owner);
-    }
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    splitKeyAndCheckpoint();
-    long gapEndOffset = job.getInputLog().getEndOffset();
-    job.getInputLog().deleteRecordsBefore(gapEndOffset);
-    rebuildTask(SOURCE);
-
-    restoreBackup(job.owner, backup);
-
-    job.assertConverges();
-    assertThat(listGapEnds(job.owner)).containsExactly(gapEndOffset);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void partialTaskRefusesItsBackupFromBeforeItsReset(boolean isFromEarlierRelease) {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    Map<String, byte[]> backup = job.copyObjects(partial);
-    if (isFromEarlierRelease) {
-      backup.replaceAll(
-          (name, content) ->
-              parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
-    }
-    startRepairing(true);
-    resetPartialTask();
-
-    restoreBackup(partial, backup);
-    splitKeyAndCheckpoint();
-
-    job.assertConverges();
-    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void partialTaskIsResetIfItsBackupCannotBeReplayed(boolean hasAcceptedGap) {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    Map<String, byte[]> backup = job.copyObjects(partial);
-    splitKeyAndCheckpoint();
-    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
-    startRepairing(true);
-    if (hasAcceptedGap) {
-      rebuildTask(SOURCE);
-    }
-
-    restoreBackup(partial, backup);
-    job.simulation.runFor(5 * SECOND);
-
-    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isOne();
-    splitKeyAndCheckpoint();
-    job.readUntilKeyIsCurrent();
-    job.assertConverges();
-  }
-
-  @Test
   void backupNeedsNoRecordFromBeforeItsCursor() {
     job.produceKeyEvents(3);
     splitKeyAndCheckpoint();
@@ -404,26 +113,6 @@ class BackupScheduleTest {
     startRepairing(false);
 
     job.assertConverges();
-  }
-
-  @Test
-  void backupNeedsNoEarlierRecordAfterManyChangesOfTheHotSet() {
-    job = new ScriptedJob(options -> options.maxHotSetCount = 6);
-    alternateHotSets(5);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    long backupOffset = job.getInputLog().getEndOffset();
-    alternateHotSets(10);
-    job.getInputLog().deleteRecordsBefore(backupOffset);
-    job.restartTasks(SOURCE);
-
-    restoreBackup(job.owner, backup);
-    startRepairing(true);
-
-    job.assertConverges();
-    expectFailure(
-        "A backup needs earlier records if its source has discarded their hot sets",
-        "Expecting empty",
-        () -> assertThat(listGapEnds(job.owner)).isEmpty());
   }
 
   @Test
@@ -707,25 +396,6 @@ class BackupScheduleTest {
   }
 
   @Test
-  void partialTaskRefusesAnEarlierReleasesBackupFromJustBeforeItsReset() {
-    TaskId partial = job.partials.get(0);
-    splitKeyAndCheckpoint();
-    Map<String, byte[]> backup = job.copyObjects(partial);
-    backup.replaceAll(
-        (name, content) ->
-            parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
-    startRepairing(true);
-    job.getInputLog().deleteRecordsBefore(1);
-    rebuildTask(partial);
-
-    restoreBackup(partial, backup);
-
-    splitKeyAndCheckpoint();
-    job.assertConverges();
-    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isEqualTo(2);
-  }
-
-  @Test
   void versionsDoNotFallAfterBothRetainedCheckpointsOfASourceWereDeleted() {
     job = EmitLimitScheduleTest.createLaggingJob();
     List<TaskId> receivers = List.of(job.owner, job.partials.get(0), job.partials.get(1));
@@ -746,26 +416,6 @@ class BackupScheduleTest {
     puts.dropItems();
 
     job.readUntilKeyIsCurrent();
-  }
-
-  @Test
-  void backupFromBeforeASourcesGapNeedsAnAcceptedLossWhileAnotherOwnerIsHeld() {
-    job.produceKeyEvents(1);
-    job.simulation.runFor(5 * SECOND);
-    startRepairing(true);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
-    job.produceKeyEvents(1);
-    job.simulation.runFor(5 * SECOND);
-    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
-    job.faults.restartTask(new TaskId(job.owner.kind(), 0, 1 - job.owner.index()), 60 * SECOND);
-    rebuildTask(SOURCE);
-    job.runUntilRunning(SOURCE);
-
-    restoreBackup(job.owner, backup);
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isOne();
-    assertThat(listGapEnds(job.owner)).isNotEmpty();
   }
 
   /** Returns the source's objects from when it had stored its first emit limit. */
@@ -884,31 +534,8 @@ class BackupScheduleTest {
         .isEqualTo(job.key.getEvents().size());
   }
 
-  private void rebuildOwnerWithLoss(int deletedEventCount) {
-    startRepairing(true);
-    job.getInputLog().deleteRecordsBefore(deletedEventCount);
-    rebuildTask(job.owner);
-    job.simulation.runFor(10 * SECOND);
-  }
-
-  private void assertReadAndResultVersion(long expectedVersion) {
-    job.simulation.runFor(20 * SECOND);
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(expectedVersion);
-    assertThat(job.simulation.getCheckers().getExactlyOnce().getLastResultVersion(0, job.key))
-        .as("last version in the topic")
-        .isEqualTo(expectedVersion);
-  }
-
   private void splitKeyAndCheckpoint() {
     job.produceKeyEvents(5 * BLOCK_SIZE);
-    job.simulation.runFor(5 * SECOND);
-  }
-
-  private void alternateHotSets(int roundCount) {
-    for (int round = 0; round < roundCount; round++) {
-      job.produceKeyEvents(BLOCK_SIZE);
-      job.produceColdEvents(0, BLOCK_SIZE);
-    }
     job.simulation.runFor(5 * SECOND);
   }
 

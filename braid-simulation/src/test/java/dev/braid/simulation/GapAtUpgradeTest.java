@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
@@ -14,32 +15,94 @@ import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.fault.Damage;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An earlier release has accepted a gap, and has left the row of a removed key in the topic. */
+/** The gaps of an earlier release still apply, but excuse no lower version. */
 class GapAtUpgradeTest {
   private final ScriptedJob job = new ScriptedJob();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void removedKeyGetsATombstone(boolean hasLaterRepair) {
-    removeKeyWithoutTombstone();
-    assertThat(getLastResultVersion()).isEqualTo(5);
+  @Test
+  void sourceOmitsItsStoredGap() {
+    job.faults.restartTask(SOURCE, 3 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceKeyEvents(6);
+    job.getInputLog().deleteRecordsBefore(2);
+    job.key.markLostEvents(event -> event.getOffset() < 4);
 
-    AcceptedGap earlierGap = createGap(1);
-    AcceptedGap laterGap = createGap(2).withInputLeaderEpochs(List.of(1, 1));
-    storeGaps(hasLaterRepair ? List.of(earlierGap, laterGap) : List.of(earlierGap));
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(getLastResultVersion()).as("version of the removed key in the topic").isZero();
-    job.produceKeyEvents(1);
+    storeGaps(List.of(createSourceGap(2, 4)), Map.of());
     job.assertConverges();
-    assertThat(getLastResultVersion()).isOne();
+    restartAllTasks();
+
+    assertThat(getLastResultVersion()).isEqualTo(2);
   }
 
-  /** No task notices this loss, and later checkpoints have passed it. */
-  private void removeKeyWithoutTombstone() {
+  @Test
+  void ownerSkipsItsStoredGapAndGetsItsSplitEvents() {
+    job.faults.restartTask(job.owner, 12 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    long endOffset = job.getInputLog().getEndOffset();
+    job.getInputLog().deleteRecordsBefore(endOffset);
+    job.key.markLostEvents(event -> event.getOffset() < ScriptedJob.BLOCK_SIZE);
+    job.restartTasks(SOURCE);
+
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(
+                SOURCE, List.of(job.owner), 0, endOffset, Diagnosis.Kind.DELETED, 1)),
+        Map.of());
+    job.assertConverges();
+    restartAllTasks();
+
+    assertThat(getLastResultVersion()).isEqualTo(2L * ScriptedJob.BLOCK_SIZE);
+  }
+
+  @Test
+  void ownerKeepsTheFrozenSlotsOfAResetPartialTask() {
+    TaskId partial = job.partials.get(0);
+    job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    job.getInputLog().deleteRecordsBefore(1);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runFor(3 * SECOND);
+    long endOffset = job.getInputLog().getEndOffset();
+
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(
+                SOURCE, List.of(partial), 0, endOffset, Diagnosis.Kind.STATE_LOST, 1),
+            AcceptedGap.ofReceivers(
+                TaskId.ofSource(1), List.of(partial), 0, 0, Diagnosis.Kind.STATE_LOST, 1)),
+        Map.of(partial.pack(), 1));
+
+    job.runUntilRunning(partial);
+    // The first restart repeats the freezing of the slots, and the second must not.
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      job.restartTasks(job.owner);
+      job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+      job.simulation.runFor(5 * SECOND);
+      job.readUntilKeyIsCurrent();
+    }
+    restartAllTasks();
+
+    assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
+  }
+
+  /** Held checkpoints keep the owner from passing the gap. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedGapHidesNoLaterLoss(boolean holdsCheckpoints) {
+    if (holdsCheckpoints) {
+      job.holdStoreRequests(job.owner, "put", "");
+    }
+    job.faults.restartTask(SOURCE, 3 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.getInputLog().appendRecord(new byte[0], false);
+    storeGaps(List.of(createSourceGap(1, 1)), Map.of());
+    job.simulation.runFor(10 * SECOND);
     List<TaskId> tasks = job.simulation.getTopology().listTasks();
     var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
@@ -47,21 +110,40 @@ class GapAtUpgradeTest {
     tasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
     job.simulation.runFor(SECOND);
     puts.forEach(held -> held.dropItems());
-    Damage.truncatePartition(job.simulation, 0, 0);
-    job.produceColdEvents(0, 10);
-    job.simulation.runFor(15 * SECOND);
+
+    Damage.truncatePartition(job.simulation, 0, 3);
+
+    RepairOutcomes.assertRefused(job);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(getLastResultVersion()).isEqualTo(5);
   }
 
-  private AcceptedGap createGap(long acceptedWallMillis) {
-    return AcceptedGap.ofReceivers(
-        SOURCE, List.of(job.owner), 0, 5, Diagnosis.Kind.STATE_LOST, acceptedWallMillis);
+  private void restartAllTasks() {
+    job.simulation.runFor(5 * SECOND);
+    job.restartTasks(job.simulation.getTopology().listTasks().toArray(TaskId[]::new));
+    job.assertConverges();
   }
 
-  private void storeGaps(List<AcceptedGap> gaps) {
+  private static AcceptedGap createSourceGap(long readOffset, long toOffset) {
+    return new AcceptedGap(
+        SOURCE,
+        List.of(),
+        0,
+        readOffset,
+        toOffset,
+        Diagnosis.Kind.DELETED,
+        1,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  private void storeGaps(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCounts) {
     JobTopology topology = job.simulation.getTopology();
     JobTopology repaired =
         topology.withRepairs(
-            topology.input().topicId(), topology.results(), new Repairs(gaps, Map.of()));
+            topology.input().topicId(), topology.results(), new Repairs(gaps, rebuildCounts));
     job.simulation
         .getCluster()
         .listCoordinators()
@@ -69,7 +151,7 @@ class GapAtUpgradeTest {
         .callCoordinator(
             coordinator ->
                 coordinator.repairJob(
-                    new RepairPlan(topology, repaired, List.of()),
+                    new RepairPlan(topology, repaired, coordinator.listFailures(topology.name())),
                     Callback.of(
                         result -> {},
                         failure -> {

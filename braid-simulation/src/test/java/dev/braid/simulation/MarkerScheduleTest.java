@@ -209,16 +209,14 @@ class MarkerScheduleTest {
   }
 
   @Test
-  void ownerThatSkipsItsMarkersInAGapStillGetsTheSplitEvents() {
+  void ownerWhoseMarkersAreLostWithTheInputStaysStopped() {
     job.produceKeyEvents(5 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
     Damage.loseState(job.simulation, job.owner, false);
     job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
-    job.assertConverges();
-
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(4L * BLOCK_SIZE);
+    RepairOutcomes.assertRefused(job);
+    job.assertKeyStaysUnavailable(SECOND);
   }
 
   @Test

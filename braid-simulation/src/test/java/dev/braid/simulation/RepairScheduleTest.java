@@ -2,7 +2,6 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.JobStatus;
@@ -76,16 +75,8 @@ class RepairScheduleTest {
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
     loseState(job.partials.get(0), false);
 
-    startRepairing(true);
-    job.runUntilRunning(job.partials.get(0));
-
-    // The first restart repeats the takeover of the slots, and the second must not.
-    for (int restartCount = 0; restartCount < 2; restartCount++) {
-      job.restartTasks(job.owner);
-      splitKeyAndCheckpoint();
-      job.readUntilKeyIsCurrent();
-    }
-    job.assertConverges();
+    RepairOutcomes.assertRefused(job);
+    job.readUntilKeyIsCurrent();
   }
 
   @ParameterizedTest
@@ -100,19 +91,14 @@ class RepairScheduleTest {
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
 
     loseState(task, true);
-    job.runUntilRunning(task);
 
-    assertThat(job.countPath("REBUILD of " + kind + " after STATE_LOST")).isEqualTo(2);
-    splitKeyAndCheckpoint();
-    if (kind == TaskKind.PARTIAL) {
-      job.readUntilKeyIsCurrent();
-    }
-    job.assertConverges();
+    RepairOutcomes.assertRefused(job);
+    assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
   }
 
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false"})
-  void partialTaskIsResetIfItsObjectsAreDeletedWhileItsSourceHasNoState(
+  void partialTaskStaysStoppedIfItsObjectsAreDeletedWhileItsSourceHasNoState(
       boolean deletesSourceObjects, boolean restartsAfterRepair) {
     TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
@@ -125,12 +111,9 @@ class RepairScheduleTest {
     if (restartsAfterRepair) {
       job.restartTasks(partial);
     }
-    job.simulation.runFor(5 * SECOND);
-    splitKeyAndCheckpoint();
 
+    RepairOutcomes.assertRefused(job);
     job.readUntilKeyIsCurrent();
-    job.assertConverges();
-    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isOne();
   }
 
   @ParameterizedTest
@@ -156,7 +139,7 @@ class RepairScheduleTest {
   }
 
   @Test
-  void partialTaskThatNeverHadACheckpointCrossesAGapWithoutAReset() {
+  void partialTaskThatNeverHadACheckpointPreventsASkip() {
     TaskId partial = job.partials.get(0);
     var checkpoints = job.holdStoreRequests(partial, "put", "");
     splitKeyAndCheckpoint();
@@ -166,13 +149,10 @@ class RepairScheduleTest {
     job.restartTasks(partial);
     job.simulation.runFor(2 * SECOND);
 
-    startRepairing(true);
-    job.runUntilRunning(ScriptedJob.SOURCE);
-    job.runUntilRunning(partial);
     checkpoints.releaseItems();
 
-    job.assertConverges();
-    assertThat(job.countPath("REBUILD of PARTIAL after STATE_LOST")).isZero();
+    RepairOutcomes.assertRefused(job);
+    job.readUntilKeyIsCurrent();
   }
 
   @Test
@@ -199,11 +179,8 @@ class RepairScheduleTest {
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
     job.restartTasks(ScriptedJob.SOURCE, job.owner);
 
-    startRepairing(true);
-
-    job.assertConverges();
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version())
-        .isEqualTo(4L * ScriptedJob.BLOCK_SIZE);
+    RepairOutcomes.assertRefused(job);
+    job.assertKeyStaysUnavailable(SECOND);
   }
 
   @Test
@@ -268,7 +245,7 @@ class RepairScheduleTest {
   }
 
   @Test
-  void tasksWhoseHeadKafkaHasTruncatedDoNotWaitForIt() {
+  void sourceStopsIfKafkaTruncatesTheHeadThatATaskWaitsFor() {
     var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
     job.getInputLog().appendRecord(new byte[0], false);
     job.restartTasks(ScriptedJob.SOURCE, job.owner);
@@ -277,10 +254,8 @@ class RepairScheduleTest {
     job.getInputLog().truncateAt(0);
     fetches.releaseItems();
 
-    startRepairing(true);
-
-    job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+    RepairOutcomes.assertRefused(job);
+    assertThat(job.getState(ScriptedJob.SOURCE)).isEqualTo(TaskState.FAILED);
   }
 
   @Test
@@ -298,23 +273,21 @@ class RepairScheduleTest {
     assertThat(listTruncatedSources()).isEmpty();
   }
 
-  /** The check of an added view's start learns of an unrepaired truncation only from this list. */
+  /** An update that adds a view waits for two passed checks, or for an entry of the list. */
   @Test
-  void statusListsATruncationWhileItsSourceIsDown() {
+  void sourcePassesNoCheckAfterATruncationDuringItsOutage() {
     job.produceKeyEvents(5);
     job.simulation.runFor(5 * SECOND);
     job.faults.restartTask(ScriptedJob.SOURCE, 20 * SECOND);
     job.simulation.runFor(SECOND);
     Damage.truncatePartition(job.simulation, 0, 2);
     job.simulation.runFor(10 * SECOND);
-    List<TaskId> sourcesDuringOutage = listTruncatedSources();
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.TRUNCATION_CHECKS)).isNotPositive();
     job.simulation.runFor(20 * SECOND);
 
     assertThat(listTruncatedSources()).containsExactly(ScriptedJob.SOURCE);
-    expectFailure(
-        "A view that is added before a truncation is noticed counts less than older views",
-        "truncated sources",
-        () -> assertThat(sourcesDuringOutage).as("truncated sources").isNotEmpty());
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.TRUNCATION_CHECKS)).isNotPositive();
+    assertThat(job.getMetric(TaskId.ofSource(1), TaskMetric.TRUNCATION_CHECKS)).isPositive();
   }
 
   private List<TaskId> listTruncatedSources() {

@@ -265,8 +265,11 @@ class ReplayScheduleTest {
   void replayOmitsAnAcceptedGap() {
     startJob(options -> {});
     failOnUnreadableRecords();
+    // The skip needs the held checkpoints.
+    endOutage();
     startRepairing();
-    job.runUntilRunning(SOURCE);
+    job.runUntilEpoch(SOURCE, 2);
+    produceUncoveredEvents();
     job.produceKeyEvents(4 * BLOCK_SIZE);
     job.readUntilKeyIsCurrent();
     startOutage(Outage.STUCK_RESTORE);
@@ -285,8 +288,9 @@ class ReplayScheduleTest {
     job.simulation.runFor(3 * SECOND);
 
     assertOwnerWaits();
-    startRepairing();
-    assertConverges();
+    endOutage();
+    RepairOutcomes.assertRefused(job);
+    assertOwnerWaits();
   }
 
   /** No receiver remembers the lost records, so only the leader epoch of the head reveals them. */
@@ -311,10 +315,10 @@ class ReplayScheduleTest {
     replaceLastRecords();
     job.simulation.runFor(3 * SECOND);
 
-    startRepairing();
+    endOutage();
 
-    assertConverges();
-    assertThat(job.countPath("SKIP_GAP of SOURCE after TRUNCATED")).isOne();
+    RepairOutcomes.assertRefused(job);
+    assertOwnerWaits();
   }
 
   @ParameterizedTest

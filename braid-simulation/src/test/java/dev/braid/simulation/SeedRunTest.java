@@ -24,7 +24,8 @@ class SeedRunTest {
       List.of(
           "REBUILD of AGGREGATE after STATE_LOST",
           "REBUILD of SINK after TOPIC_CHANGED",
-          "SKIP_GAP of AGGREGATE after DELETED",
+          "repair refused",
+          "restart during a skip",
           "SKIP_GAP of SOURCE after DELETED",
           "SKIP_GAP of SOURCE after TOPIC_CHANGED",
           "SKIP_GAP of SOURCE after TRUNCATED",

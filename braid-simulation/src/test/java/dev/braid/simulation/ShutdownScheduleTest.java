@@ -344,14 +344,14 @@ class ShutdownScheduleTest {
 
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void shutdownWaitsForASinkThatKeepsScanning(boolean searchesRemovedKeys) {
-    assertThat(runShutdownDuringScan(searchesRemovedKeys, 1800)).isEqualTo(StopOutcome.COMPLETE);
+  void shutdownWaitsForASinkThatKeepsScanning(boolean rebuildsOwner) {
+    assertThat(runShutdownDuringScan(rebuildsOwner, 1800)).isEqualTo(StopOutcome.COMPLETE);
   }
 
-  /** Each request exceeds the simulated Kafka's timeout, so the search starts again. */
+  /** Each request exceeds the simulated Kafka's timeout, so it is repeated. */
   @Test
   void repeatedScanDelaysAShutdownByAtMostFourMinutes() {
-    StopOutcome outcome = runShutdownDuringScan(/* searchesRemovedKeys= */ true, 5000);
+    StopOutcome outcome = runShutdownDuringScan(/* rebuildsOwner= */ true, 5000);
 
     expectFailure(
         "A stop times out while a sink scans its topic",
@@ -360,7 +360,7 @@ class ShutdownScheduleTest {
   }
 
   /** Each scan request of the sink takes {@code requestMillis}. */
-  private static StopOutcome runShutdownDuringScan(boolean searchesRemovedKeys, int requestMillis) {
+  private static StopOutcome runShutdownDuringScan(boolean rebuildsOwner, int requestMillis) {
     ScriptedJob slowJob =
         new ScriptedJob(
             options -> {
@@ -372,8 +372,8 @@ class ShutdownScheduleTest {
     slowJob.assertConverges();
     slowJob.simulation.runFor(5 * SECOND);
     var scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
-    if (searchesRemovedKeys) {
-      slowJob.getInputLog().deleteRecordsBefore(1);
+    if (rebuildsOwner) {
+
       Damage.loseState(slowJob.simulation, slowJob.owner, /* deletesObjects= */ false);
       new RepairOperator(slowJob.simulation, slowJob.simulation.getContext().random(), true)
           .startRepairing();

@@ -403,7 +403,11 @@ class TopicChangeTest {
     assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
     assertThat(checker.getPermittedFailures())
         .filteredOn(report -> report.task().equals(task))
-        .singleElement()
-        .satisfies(report -> assertThat(report.cause()).contains(cause));
+        .isNotEmpty()
+        .allSatisfy(
+            report -> {
+              assertThat(report.cause()).contains(cause);
+              assertThat(report.epoch()).isEqualTo(job.getEpoch(task));
+            });
   }
 }

@@ -3,24 +3,16 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.base.runtime.Callback;
-import dev.braid.core.channel.MessageType;
-import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskState;
-import dev.braid.core.job.AcceptedGap;
-import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.repair.RepairPlan;
-import dev.braid.core.repair.RepairPlanner;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
-import dev.braid.simulation.runtime.RemoteService;
+import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,8 +80,11 @@ class TruncationScheduleTest {
     var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
     job.produceColdEvents(0, 7);
     job.simulation.runFor(3 * SECOND);
-    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
     Damage.truncatePartition(job.simulation, 0, 6);
+    job.simulation.runFor(3 * SECOND);
+    var sourcePuts = job.holdStoreRequests(SOURCE, "put", "");
+    // The skip needs the owner's checkpoints.
+    ownerPuts.releaseItems();
     new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
     job.runUntilEpoch(SOURCE, 2);
     job.assertConverges();
@@ -101,17 +96,17 @@ class TruncationScheduleTest {
     job.produceKeyEvents(6);
     job.simulation.runFor(2 * SECOND);
     offsetRequests.releaseItems();
-    ownerPuts.dropItems();
     sourcePuts.dropItems();
 
-    job.assertConverges();
+    RepairOutcomes.assertRefused(job);
+    job.assertKeyStaysUnavailable(SECOND);
   }
 
   /**
    * Only the owner's checkpoint has the lost events, in a slot, and its own cursor is below them.
    */
   @Test
-  void slotWithLostEventsTakesARowOfALowerVersion() {
+  void slotWithLostEventsTakesNoRowOfALowerVersion() {
     job = new ScriptedJob();
     // The last event is split. Its marker keeps the edge open on which the lost events arrive.
     job.produceKeyEvents(ScriptedJob.BLOCK_SIZE + 1);
@@ -136,7 +131,8 @@ class TruncationScheduleTest {
     fetches.releaseItems();
     job.produceKeyEvents(3);
 
-    job.assertConverges();
+    RepairOutcomes.assertRefused(job);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
   }
 
   @Test
@@ -209,7 +205,10 @@ class TruncationScheduleTest {
     Damage.truncatePartition(job.simulation, 0, 0);
     job.produceKeyEvents(3);
 
-    job.assertConverges();
+    // Kafka has broken an assumption without leaving evidence. No checker may excuse the result.
+    assertThatThrownBy(() -> job.simulation.runFor(10 * SECOND))
+        .isInstanceOf(Violation.class)
+        .hasMessageContaining("with version 3 follows version 3");
   }
 
   @Test
@@ -255,11 +254,11 @@ class TruncationScheduleTest {
     restartAllTasks();
 
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
-    repairSink();
+    assertSinkStaysStopped();
   }
 
   @Test
-  void sinkWritesALowerVersionOnlyAfterTheLossIsAccepted() {
+  void sinkNeverWritesALowerVersion() {
     losePublishedEvents();
     var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
     long endOffset = logs.getEndOffset(0);
@@ -268,7 +267,7 @@ class TruncationScheduleTest {
 
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(logs.getEndOffset(0)).isEqualTo(endOffset);
-    repairSink();
+    assertSinkStaysStopped();
   }
 
   @Test
@@ -278,9 +277,9 @@ class TruncationScheduleTest {
     restartAllTasks();
     job.assertKeyStaysUnavailable(15 * SECOND);
 
-    repairSink();
+    assertSinkStaysStopped();
 
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(2);
+    job.assertKeyStaysUnavailable(SECOND);
   }
 
   @Test
@@ -295,74 +294,7 @@ class TruncationScheduleTest {
 
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
-    repairSink();
-  }
-
-  @Test
-  void closedGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss() {
-    job.produceColdEvents(0, 4);
-    job.assertConverges();
-    Damage.truncatePartition(job.simulation, 0, 3);
-    job.simulation.runFor(5 * SECOND);
-    job.simulation
-        .getCluster()
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(this::repairWithoutLeaderEpochs);
-    job.runUntilEpoch(SOURCE, 2);
-    job.simulation.runFor(10 * SECOND);
-
-    losePublishedEvents();
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
-  }
-
-  /** The held checkpoints of the owner keep the gap open. It has no event of {@code job.key}. */
-  @Test
-  void openGapPermitsNoLowerVersionAfterAnotherLoss() {
-    job.produceColdEvents(0, 4);
-    job.assertConverges();
-    job.holdStoreRequests(job.owner, "put", "");
-    Damage.truncatePartition(job.simulation, 0, 3);
-    repairOnce(SOURCE);
-
-    losePublishedEvents();
-    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(getLastResultVersion(job.key)).isEqualTo(5L);
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
-    repairOnce(job.sink);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void openGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss(boolean isEarlierRelease) {
-    job.produceColdEvents(0, 4);
-    job.assertConverges();
-    job.holdStoreRequests(job.owner, "put", "");
-    Damage.truncatePartition(job.simulation, 0, 3);
-    job.simulation.runFor(5 * SECOND);
-    job.simulation
-        .getCluster()
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(
-            coordinator ->
-                repairWithLeaderEpochs(coordinator, isEarlierRelease ? null : List.of(-1, -1)));
-    job.runUntilEpoch(SOURCE, 2);
-    job.simulation.runFor(10 * SECOND);
-
-    losePublishedEvents();
-    job.simulation.runFor(10 * SECOND);
-
-    expectFailure(
-        "An accepted gap without leader epochs hides a later loss of input",
-        "but was: 2L",
-        () -> assertThat(getLastResultVersion(job.key)).isEqualTo(5L));
+    assertSinkStaysStopped();
   }
 
   /** The source of partition 1 reports deleted records, and no task the loss in partition 0. */
@@ -372,214 +304,104 @@ class TruncationScheduleTest {
     job.produceColdEvents(1, 2);
     job.simulation.getKafka().getInputLogs().get(1).deleteRecordsBefore(2);
 
-    repairOnce(TaskId.ofSource(1));
+    RepairOutcomes.assertRefused(job);
 
-    expectFailure(
-        "An accepted gap hides another loss of input that precedes its repair",
-        "but was: 2L",
-        () -> assertThat(getLastResultVersion(job.key)).isEqualTo(5L));
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
   }
 
   @Test
-  void openGapPermitsALowerVersionOnceTheLookupOfLeaderEpochsSucceeds() {
-    var puts = job.holdStoreRequests(job.owner, "put", "");
-    job.produceKeyEvents(5);
-    job.simulation.runFor(2 * SECOND);
-    Damage.truncatePartition(job.simulation, 0, 2);
-    repairOnce(SOURCE);
-    job.faults.disturbKafka(
-        "source",
-        "fail all requests for offsets",
-        RemoteService.ServiceFault.ofOutage(request -> request.operation().equals("listOffsets")),
-        10 * SECOND);
-
-    job.restartTasks(job.owner);
-    puts.dropItems();
-    job.simulation.runFor(5 * SECOND);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
-    job.simulation.runFor(20 * SECOND);
-
-    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
-    assertThat(job.getEpoch(job.sink)).isOne();
-    job.assertConverges();
-  }
-
-  /** Partition 1 fails after the restarted owner's barrier, and before the sink's lookup. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sinkWritesRowsOfOtherOwnersWhileAnInputPartitionHasNoLeader(boolean hasLoweredRow) {
-    job =
-        new ScriptedJob(
-            options -> {
-              options.checkpointIntervalNanos = 600 * SECOND;
-              options.sinkTaskCount = 1;
-            });
+  void sinkWritesRowsOfOtherOwnersWhileAnOwnerLacksLostEvents() {
+    job = new ScriptedJob(options -> options.sinkTaskCount = 1);
     var puts = job.holdStoreRequests(job.owner, "put", "");
     KeyHistory otherKey = findKeyOfOtherOwner();
     job.produceKeyEvents(5);
     job.simulation.getProducer().produceEvent(0, List.of(otherKey), false);
     job.simulation.runFor(2 * SECOND);
-    Damage.truncatePartition(job.simulation, 0, hasLoweredRow ? 2 : 5);
-    repairOnce(SOURCE);
-    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
-    job.restartTasks(job.owner);
+    Damage.truncatePartition(job.simulation, 0, 2);
+    job.simulation.runFor(3 * SECOND);
+    job.restartTasks(SOURCE, job.owner);
     puts.dropItems();
+    job.simulation.runFor(10 * SECOND);
+
+    job.simulation.getProducer().produceEvent(1, List.of(otherKey), false);
     job.simulation.runFor(2 * SECOND);
-    String sourceName = job.simulation.getTopology().getTaskName(TaskId.ofSource(1));
-    job.faults.disturbKafka(
-        sourceName,
-        "fail all requests for partition 1",
-        RemoteService.ServiceFault.ofOutage(request -> request.target().equals(sourceName)),
-        60 * SECOND);
-    frames.dropItems();
-    job.simulation.runFor(10 * SECOND);
 
-    job.simulation.getProducer().produceEvent(0, List.of(otherKey), false);
-    job.simulation.runFor(20 * SECOND);
-    long versionDuringOutage = getLastResultVersion(otherKey);
-
-    job.assertConverges();
-    if (hasLoweredRow) {
-      expectFailure(
-          "A sink task with a lowered row waits for every input partition",
-          "but was: 1L",
-          () -> assertThat(versionDuringOutage).isEqualTo(2L));
-    }
-    assertThat(versionDuringOutage).isEqualTo(2);
+    assertThat(getLastResultVersion(otherKey)).isEqualTo(2);
+    RepairOutcomes.assertRefused(job);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
   }
 
   @Test
-  void gapOfASinkPermitsNoLowerVersionAfterAnotherLoss() {
-    losePublishedEvents();
-    repairOnce(job.sink);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
-
-    losePublishedEvents();
-    job.simulation.runFor(10 * SECOND);
-
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(7);
-    repairOnce(job.sink);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(4);
-  }
-
-  @Test
-  void gapPermitsALowerVersionUntilTheOwnersCheckpointsHavePassedIt() {
+  void skipWaitsUntilTheOwnerHasReplayedAndSavedTheLostRecords() {
     var puts = job.holdStoreRequests(job.owner, "put", "");
     job.produceKeyEvents(5);
     job.simulation.runFor(2 * SECOND);
     Damage.truncatePartition(job.simulation, 0, 2);
-    repairOnce(SOURCE);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(12 * SECOND);
+    assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
 
     job.restartTasks(job.owner);
     puts.dropItems();
 
     job.assertConverges();
-    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
   }
 
   /** Only the sink task of {@code job.key} finds a lower version. No replay changes another key. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 20, 50, 100, 200, 400, 800, 1600})
-  void gapOfASinkCorrectsTheRowsOfAllKeys(int restartDelayMillis) {
+  void lossThatASinkFindsLowersNoRow(int restartDelayMillis) {
     job = new ScriptedJob();
     job.produceEvents(20, 1);
     job.simulation.runFor(5 * SECOND);
     losePublishedEvents(() -> job.produceEvents(40, 1));
 
-    startRepair(job.sink);
+    RepairOutcomes.runUntilSinkFindsLoss(job);
     if (restartDelayMillis >= 0) {
       job.simulation.runFor(restartDelayMillis * MILLISECOND);
       restartAllTasks();
     }
-    job.simulation.runFor(15 * SECOND);
-
-    job.assertConverges();
+    assertSinkStaysStopped();
     for (int index = 0; index < 40; index++) {
       assertThat(getLastResultVersion(job.simulation.getProducer().getEventKey(0, "k" + index)))
           .as("last version of key k%d in the topic", index)
-          .isEqualTo(index < 20 ? 1 : 0);
+          .isEqualTo(index < 20 ? 2 : 1);
     }
   }
 
   @Test
-  void gapOfASinkCorrectsTheRowOfAKeyWithOnlyLostEvents() {
+  void lossThatASinkFindsRemovesNoKey() {
     job = new ScriptedJob();
     job.produceColdEvents(0, 20);
     job.simulation.runFor(5 * SECOND);
     KeyHistory lostKey = job.simulation.getProducer().getEventKey(0, "k0");
     losePublishedEvents(() -> job.produceEvents(1, 1));
     assertThat(getLastResultVersion(lostKey)).isOne();
+    RepairOutcomes.runUntilSinkFindsLoss(job);
+    assertSinkStaysStopped();
 
-    repairOnce(job.sink);
-
-    job.assertConverges();
-    assertThat(getLastResultVersion(lostKey)).isZero();
+    assertThat(getLastResultVersion(lostKey)).isOne();
   }
 
-  /** The snapshot ends with a notice, so the sink compares the next row with its earlier scan. */
   @Test
-  void rowAfterALoweredOneRevealsNoOtherLoss() {
+  void newEventDoesNotHideALowerVersion() {
     losePublishedEvents();
-    repairOnce(job.sink);
-
     job.produceKeyEvents(1);
 
-    job.assertConverges();
-    assertThat(getLastResultVersion(job.key)).isEqualTo(3);
+    assertSinkStaysStopped();
   }
 
   /** A producer resends the lost records, so the row equals the record in the sink's scan. */
   @Test
-  void topicGetsARowThatEqualsTheOneBeforeALoweredRow() {
+  void resentRecordsDoNotHideAStoredLoss() {
     List<byte[]> lostValues = new ArrayList<>();
     losePublishedEvents(() -> lostValues.addAll(job.getInputLog().listValues(2)));
-    repairOnce(job.sink);
-    assertThat(getLastResultVersion(job.key)).isEqualTo(2);
+    job.simulation.runFor(10 * SECOND);
 
     lostValues.forEach(value -> job.getInputLog().appendRecord(value, false));
-    job.simulation.runFor(5 * SECOND);
 
-    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
-    assertThat(getLastResultVersion(job.key)).as("last version in the topic").isEqualTo(5);
-  }
-
-  private void repairWithoutLeaderEpochs(Coordinator coordinator) {
-    repairWithLeaderEpochs(coordinator, List.of(-1, -1));
-  }
-
-  private void repairWithLeaderEpochs(Coordinator coordinator, List<Integer> leaderEpochs) {
-    JobTopology topology = job.simulation.getTopology();
-    var failures = coordinator.listFailures(topology.name());
-    var topics = job.simulation.getKafka().captureTopics(topology, failures);
-    Repairs repairs =
-        RepairPlanner.planRepair(topology, failures, topics, 0).repairedJob().repairs();
-    AcceptedGap gap = repairs.gaps().get(0);
-    var gaps =
-        List.of(
-            new AcceptedGap(
-                gap.source(),
-                gap.tasks(),
-                gap.fromOffset(),
-                gap.readOffset(),
-                gap.toOffset(),
-                gap.cause(),
-                gap.acceptedWallMillis(),
-                gap.leaderEpoch(),
-                gap.endLeaderEpoch(),
-                gap.resultLoss(),
-                gap.lastRead(),
-                leaderEpochs));
-    JobTopology repaired =
-        topology.withRepairs(
-            topics.inputTopicId(), topology.results(), new Repairs(gaps, repairs.rebuildCounts()));
-    coordinator.repairJob(
-        new RepairPlan(topology, repaired, failures),
-        Callback.of(
-            result -> {},
-            failure -> {
-              throw new AssertionError(failure);
-            }));
+    assertSinkStaysStopped();
   }
 
   private void repairOnce(TaskId failedTask) {
@@ -633,10 +455,10 @@ class TruncationScheduleTest {
     Damage.truncatePartition(job.simulation, 0, startOffset + 2);
   }
 
-  private void repairSink() {
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
-    job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of SINK after DIVERGED")).isOne();
+  private void assertSinkStaysStopped() {
+    RepairOutcomes.assertRefused(job);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(5);
   }
 
   private void repairUnreadableRecords(int fromOffset, int toOffset) {

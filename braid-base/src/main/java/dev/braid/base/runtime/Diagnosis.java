@@ -13,8 +13,7 @@ import dev.braid.base.bytes.FormatException;
  * @param sentOffset no epoch of the source has sent this offset or a later one
  * @param leaderEpoch the leader epoch in which a source has read the record before the loss, or -1
  * @param lastRead the end of the lost records that the job is known to have read
- * @param isLastReadExact whether no epoch of the source has read lost records after {@code
- *     lastRead}
+ * @param headStatus what a source that has lost input knows about {@code sentOffset}
  */
 public record Diagnosis(
     Kind kind,
@@ -24,7 +23,7 @@ public record Diagnosis(
     long sentOffset,
     int leaderEpoch,
     LogPosition lastRead,
-    boolean isLastReadExact) {
+    HeadStatus headStatus) {
   public static final Diagnosis EXTERNAL = ofKind(Kind.EXTERNAL);
 
   /** The order is part of the wire format, and both it and the names are stored. */
@@ -62,8 +61,26 @@ public record Diagnosis(
     STATE_PRECEDES_GAP
   }
 
+  /** The order is stored. Formats 5 and 6 have the first two, as a boolean. */
+  public enum HeadStatus {
+    /** Tasks may have published lost records that no cursor covers. */
+    UNKNOWN,
+    /** No task has published the record at {@code sentOffset} or a later one. */
+    KNOWN,
+    /** Also, both checkpoints of every receiver are at {@code sentOffset}. */
+    SAVED
+  }
+
   public Diagnosis(Kind kind, int partition, long fromOffset, long toOffset, long sentOffset) {
-    this(kind, partition, fromOffset, toOffset, sentOffset, -1, LogPosition.NONE, false);
+    this(
+        kind,
+        partition,
+        fromOffset,
+        toOffset,
+        sentOffset,
+        -1,
+        LogPosition.NONE,
+        HeadStatus.UNKNOWN);
   }
 
   public static Diagnosis ofKind(Kind kind) {
@@ -75,24 +92,29 @@ public record Diagnosis(
   }
 
   public static Diagnosis readFrom(ByteReader reader) {
-    int ordinal = reader.readByte();
-    if (ordinal >= Kind.values().length) {
-      throw new FormatException("a diagnosis has the unknown kind " + ordinal);
-    }
     return new Diagnosis(
-        Kind.values()[ordinal],
+        readConstant(reader, Kind.values(), "kind"),
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
         new LogPosition(reader.readVarLong(), (int) reader.readSignedVarLong()),
-        reader.readBoolean());
+        readConstant(reader, HeadStatus.values(), "head status"));
   }
 
   public Diagnosis withLastRead(LogPosition position) {
     return new Diagnosis(
-        kind, partition, fromOffset, toOffset, sentOffset, leaderEpoch, position, false);
+        kind, partition, fromOffset, toOffset, sentOffset, leaderEpoch, position, headStatus);
+  }
+
+  public Diagnosis withHead(long headOffset, HeadStatus status) {
+    return new Diagnosis(
+        kind, partition, fromOffset, toOffset, headOffset, leaderEpoch, lastRead, status);
+  }
+
+  public boolean isTruncation() {
+    return kind == Kind.TRUNCATED || kind == Kind.DIVERGED;
   }
 
   /** Writes the form that both messages and the cluster state have. */
@@ -106,6 +128,14 @@ public record Diagnosis(
     writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(lastRead.offset());
     writer.writeSignedVarLong(lastRead.leaderEpoch());
-    writer.writeBoolean(isLastReadExact);
+    writer.writeByte(headStatus.ordinal());
+  }
+
+  private static <T> T readConstant(ByteReader reader, T[] constants, String fieldName) {
+    int ordinal = reader.readByte();
+    if (ordinal >= constants.length) {
+      throw new FormatException("a diagnosis has the unknown " + fieldName + " " + ordinal);
+    }
+    return constants[ordinal];
   }
 }

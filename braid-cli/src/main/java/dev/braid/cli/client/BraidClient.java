@@ -226,12 +226,13 @@ public final class BraidClient {
   }
 
   /** Starts the repair of the job's failed tasks, and returns the route's response. */
-  public JsonNode repairJob(String job, boolean acceptsLoss, boolean takesOver) {
+  public JsonNode repairJob(
+      String job, boolean acceptsLoss, boolean takesOver, @Nullable String resumeFrom) {
     String target =
         formatJobPath(job)
             + "/repair"
-            + formatQuery(
-                findInstance(job), "accept_loss=" + acceptsLoss, "take_over=" + takesOver);
+            + formatQuery(findInstance(job), "accept_loss=" + acceptsLoss, "take_over=" + takesOver)
+            + (resumeFrom == null ? "" : "&resume_from=" + encodeSegment(resumeFrom));
     return transport.sendRequest(new ApiRequest("POST", target, "", false, CHANGE_TIMEOUT));
   }
 

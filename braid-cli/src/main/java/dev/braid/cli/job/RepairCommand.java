@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,8 +33,15 @@ public final class RepairCommand implements Runnable {
   @Option(
       names = "--accept-loss",
       description =
-          "Continue without records that Kafka cannot supply. This cannot be undone. Without this option, such a repair only names the records.")
+          "Continue without records that Kafka cannot supply, if no published row would fall. This cannot be undone. Without this option, such a repair only names the records.")
   private boolean acceptsLoss;
+
+  @Option(
+      names = "--resume-from",
+      paramLabel = "OFFSETS",
+      description =
+          "The first uncounted offsets of a recreated input topic: PARTITION=OFFSET,... for all partitions, earliest or latest.")
+  private @Nullable String resumeFrom;
 
   @Option(
       names = "--take-over",
@@ -57,7 +65,7 @@ public final class RepairCommand implements Runnable {
     BraidClient client = clientOptions.openClient();
     Map<String, TaskInfo> earlierTasks =
         client.listTasks(job).stream().collect(Collectors.toMap(TaskInfo::id, task -> task));
-    JsonNode repair = client.repairJob(job, acceptsLoss, takesOver);
+    JsonNode repair = client.repairJob(job, acceptsLoss, takesOver, resumeFrom);
     outputOptions.printResult(
         repair,
         output -> {

@@ -161,7 +161,7 @@ class BraidClientTest {
     first.addResponse(503, "{'error':'the coordinator is not ready'}");
     second.addResponse(202, "{}");
 
-    client.repairJob("job", true, false);
+    client.repairJob("job", true, false, null);
 
     assertThat(second.listRequests()).singleElement().asString().endsWith("&instance=job-1");
   }

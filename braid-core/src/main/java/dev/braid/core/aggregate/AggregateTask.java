@@ -11,7 +11,6 @@ import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.OwnerMetadata;
@@ -125,14 +124,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
     this.restoredCursors = hasCheckpoint ? deltas.copyCursors() : new long[0];
-    // The epochs after a backup may have published rows that lack other events than it does.
-    // A crash skips an epoch too, so only a checkpoint that precedes a gap counts as a backup.
-    if (hasCheckpoint
-        && !store.isRestoredFromPredecessor()
-        && partialInput.getRestoredGapCount() < context.getTopology().repairs().gaps().size()
-        && context.getTopology().repairs().mayCheckpointsDiverge(context.getId())) {
-      resendAllRows();
-    }
     maybeResendRowsAfterGap();
   }
 
@@ -155,12 +146,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case ROW_STATUS -> handleSinkStatus(message);
       case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
-          ReadServer.answerQuery(
-              context.getServices().outbox(),
-              message,
-              message.header().sender().kind() == TaskKind.SINK
-                  ? this::readVersion
-                  : this::readKey);
+          ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
       default ->
           throw new FormatException(
               "an aggregate task got a message of type " + message.header().type());
@@ -424,10 +410,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.handleStatus(message, isPublishing());
     }
-  }
-
-  private ReadResult readVersion(byte[] key) {
-    return isPublishing() ? ownedRows.readVersion(key) : ReadResult.UNAVAILABLE;
   }
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */

@@ -35,7 +35,6 @@ final class OutstandingMarkers {
   private final List<MarkerSet> setsByCandidate;
   private int maxEntryCount;
   private int gapCount;
-  private int restoredGapCount;
 
   /** Creates an empty record, which is ready once {@link #handleTopology} has been called. */
   OutstandingMarkers(JobTopology topology, TaskId owner) {
@@ -49,7 +48,6 @@ final class OutstandingMarkers {
 
   void restoreFrom(StoredMarkers stored) {
     gapCount = stored.gapCount();
-    restoredGapCount = gapCount;
     for (int candidate = 0; candidate < setsByCandidate.size(); candidate++) {
       stored.entriesByCandidate().get(candidate).forEach(setsByCandidate.get(candidate)::addEntry);
     }
@@ -66,10 +64,6 @@ final class OutstandingMarkers {
     }
   }
 
-  int getRestoredGapCount() {
-    return restoredGapCount;
-  }
-
   StoredMarkers captureMarkers() {
     return new StoredMarkers(
         gapCount, setsByCandidate.stream().map(MarkerSet::listEntries).toList());
@@ -83,7 +77,7 @@ final class OutstandingMarkers {
       AcceptedGap gap = gaps.get(gapCount);
       List<TaskId> tasks = new ArrayList<>(router.listCandidates(owner));
       tasks.add(owner);
-      if (gap.affectsAnyTask(group, tasks)) {
+      if (!gap.isSkip() && gap.affectsAnyTask(group, tasks)) {
         markAllKeysBefore(gap.source().index(), gap.toOffset());
       }
     }

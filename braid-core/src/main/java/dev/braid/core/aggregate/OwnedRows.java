@@ -122,25 +122,6 @@ final class OwnedRows implements PageServer.Rows {
     return completeRow(key, rowBuffer, blobBuffer, completeThroughMillis);
   }
 
-  /**
-   * Tells a sink whether the key has a row, of which the result holds only the version. A window
-   * that is about to expire counts as expired, because its expiry waits for that sink.
-   */
-  ReadResult readVersion(byte[] key) {
-    if (expiry != null && expiry.findRefusal(key) != null) {
-      return ReadResult.EXPIRED;
-    }
-    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
-      return ReadResult.UNAVAILABLE;
-    }
-    ReadResult result = completeRow(key, rowBuffer, blobBuffer, 0);
-    if (result.status() == ReadResult.Status.OK) {
-      long[] version = {result.row()[RowLayout.VERSION]};
-      return new ReadResult(ReadResult.Status.OK, version, Blobs.NONE, 0, 0);
-    }
-    return snapshots.isWithheld(key, key.length) ? ReadResult.UNAVAILABLE : result;
-  }
-
   @Override
   public PageRead readPage(long fromHash, int maxRowCount) {
     return table.readPage(fromHash, maxRowCount);

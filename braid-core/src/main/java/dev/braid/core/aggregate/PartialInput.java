@@ -120,11 +120,6 @@ final class PartialInput implements RowReceiver.Listener {
     markers.handleTopology(context.getTopology());
   }
 
-  /** Returns the restored {@link StoredMarkers#gapCount}, or 0 if no checkpoint has supplied it. */
-  int getRestoredGapCount() {
-    return markers.getRestoredGapCount();
-  }
-
   RowReceiver getReceiver() {
     return receiver;
   }

@@ -1,5 +1,7 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.aggregate.SlotList.Slot;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
@@ -104,7 +106,7 @@ final class Slots {
 
   /**
    * Stores a row of {@code candidate} if it differs from its slot. By R7 it then has a higher
-   * version, unless the slot counts input that Kafka has lost.
+   * version, unless the slot counts input that Kafka has lost. A lower version stops the task.
    */
   Replacement replaceSlot(int candidate, byte[] key, long[] words, byte[][] blobs) {
     if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
@@ -115,6 +117,11 @@ final class Slots {
     Slot stored = list.findPredecessor(slot).orElse(null);
     if (stored != null && Arrays.equals(words, stored.words())) {
       return Replacement.UNCHANGED;
+    }
+    if (stored != null && slot.getVersion() < stored.getVersion()) {
+      throw new PermanentFailureException(
+          "a partial task has a lower version of a split key than it sent before, so Kafka has lost input records that were already published",
+          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
     }
     writeSlot(key, list, slot);
     return Replacement.REPLACED;

@@ -107,7 +107,7 @@ final class RepairOperation implements Operation<JobTopology> {
   private static CheckpointRecord repairRecord(CheckpointRecord record, TaskReport failure) {
     return switch (failure.diagnosis().kind()) {
       case STATE_LOST -> record.withoutCheckpoints();
-      case STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST -> record.withoutPassedGaps();
+
       case STATE_OUTDATED ->
           failure.task().kind() == TaskKind.PARTIAL ? record.withOutdatedCheckpoints() : record;
       default -> record;

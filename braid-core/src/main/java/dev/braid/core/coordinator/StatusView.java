@@ -80,9 +80,12 @@ final class StatusView {
   /** Includes the losses that are reported but not stored yet. */
   private List<TaskId> listTruncatedSources(ClusterState state, JobState job) {
     return Stream.concat(
-            job.listInputLosses().stream().map(InputLoss::task),
+            job.listInputLosses().stream()
+                .filter(loss -> loss.diagnosis().isTruncation())
+                .map(InputLoss::task),
             reports.listInputLossReports(state).stream()
                 .filter(report -> report.jobId() == job.getTopology().id())
+                .filter(report -> report.diagnosis().isTruncation())
                 .map(TaskReport::task))
         .filter(task -> task.kind() == TaskKind.SOURCE)
         .distinct()

@@ -18,8 +18,10 @@ import dev.braid.core.channel.Subscription;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.StoredCursors;
@@ -76,6 +78,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
    * restart.
    */
   private final BitSet laggingPartitions = new BitSet();
+
+  /** The partitions whose source has lost input. A skip waits for their cursors' checkpoints. */
+  private int[] haltedPartitions = new int[0];
 
   private final BitSet backlogPartitions = new BitSet();
   private final BitSet uncheckedPartitions = new BitSet(0);
@@ -221,6 +226,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     if (isStarted() && !hasPassedBarrier()) {
       backupCheck.checkSourceGaps();
     }
+    haltedPartitions =
+        context.getPlacement().listInputLosses().stream()
+            .map(InputLoss::task)
+            .filter(task -> task.kind() == TaskKind.SOURCE && task.stage() == group)
+            .mapToInt(TaskId::index)
+            .toArray();
     subscriptions.followPlacement(startOffsets.size());
   }
 
@@ -342,7 +353,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         backlogPartitions.nextClearBit(0) == cursors.size()
             ? replayVolume / BACKLOG_REPLAY_FACTOR > context.getSettings().replayBudget()
             : replayVolume > context.getCadence().getReplayBudget();
-    if (isOverBudget || passedGaps.needsCheckpoint()) {
+    if (isOverBudget || hasUnsavedHaltedPartition() || passedGaps.needsCheckpoint()) {
       return Urgency.BY_VOLUME;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
@@ -387,6 +398,15 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
         isRecovering(partition),
         uncheckedPartitions.get(partition));
+  }
+
+  private boolean hasUnsavedHaltedPartition() {
+    for (int partition : haltedPartitions) {
+      if (cursors.getRetained(partition) < cursors.get(partition)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long computeLastKnownMillis() {

@@ -99,7 +99,8 @@ public final class PassedGaps {
 
   private static boolean concernsTask(
       TaskContext context, int group, TaskId task, AcceptedGap gap) {
-    return gap.omitsRecordsFor(group, task) || resetsCandidate(context, task, gap);
+    return (!gap.isSkip() && gap.omitsRecordsFor(group, task))
+        || resetsCandidate(context, task, gap);
   }
 
   /**

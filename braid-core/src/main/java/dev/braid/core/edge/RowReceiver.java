@@ -49,11 +49,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
       return false;
     }
 
-    /** Returns whether the task waits for {@link RowReceiver#hasConfirmedSnapshot}. */
-    default boolean isAwaitingSnapshot(int edge) {
-      return false;
-    }
-
     /** Returns {@link RowStatus#coveredStamp}. */
     default long getCoveredStamp(int edge) {
       return 0;
@@ -68,8 +63,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
 
   /** The edges on which this task has not been current since its restart. */
   private final BitSet laggingEdges = new BitSet();
-
-  private final BitSet edgesWithConfirmedSnapshot = new BitSet(0);
 
   /** {@link RowStatus#retainedPosition} of each edge whose subscription asks for every row. */
   private final Map<Integer, ResultPosition> retainedPositions = new HashMap<>();
@@ -120,15 +113,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
     retainedPositions.put(edge, retainedPosition);
   }
 
-  public boolean isRequestingAllRows(int edge) {
-    return retainedPositions.containsKey(edge);
-  }
-
-  /** Returns whether the task has confirmed the whole snapshot of the current subscription. */
-  public boolean hasConfirmedSnapshot(int edge) {
-    return isOpen && edgesWithConfirmedSnapshot.get(edge);
-  }
-
   /** Sends and accepts nothing until the next {@link #subscribeAll}. */
   public void suspend() {
     isOpen = false;
@@ -163,7 +147,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
         // The confirmation was probably lost, and the periodic status may be seconds away.
         subscriptions.sendStatus(edge);
       }
-      maybeRecordSnapshot(edge, frame);
       listener.handleFrame(edge, frame);
     }
   }
@@ -196,7 +179,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
         rejectedRowsByEdge.put(edge, rejectedRows);
       }
       confirmedSequences[edge] = frame.sequence();
-      maybeRecordSnapshot(edge, frame);
       subscriptions.sendStatus(edge);
     }
   }
@@ -228,7 +210,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
   public void resetEdge(int edge) {
     receivedSequences[edge] = 0;
     confirmedSequences[edge] = 0;
-    edgesWithConfirmedSnapshot.clear(edge);
     retainedPositions.remove(edge);
     rejectedRowsByEdge.remove(edge);
   }
@@ -240,22 +221,12 @@ public final class RowReceiver implements Subscriptions.Receiver {
         subscriptions.isClosed(edge),
         listener.getCoveredStamp(edge),
         confirmedSequences[edge],
-        laggingEdges.get(edge)
-            || (listener.isAwaitingSnapshot(edge) && !hasConfirmedSnapshot(edge)),
+        laggingEdges.get(edge),
         listener.getResultPosition(),
         retainedPositions.getOrDefault(edge, ResultPosition.NONE),
         rejectedRowsByEdge.getOrDefault(edge, List.of()),
         listener.getHorizonMillis(),
         listener.getExpiryBackup(),
         listener.isBackupUrgent());
-  }
-
-  /** A snapshot can end with a notice, if the sender's scan finds no further row. */
-  private void maybeRecordSnapshot(int edge, RowFrame frame) {
-    if (frame.isSnapshotComplete()
-        && frame.sequence() > 0
-        && frame.sequence() == confirmedSequences[edge]) {
-      edgesWithConfirmedSnapshot.set(edge);
-    }
   }
 }

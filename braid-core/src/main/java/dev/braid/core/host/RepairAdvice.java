@@ -4,6 +4,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.repair.RepairRefusedException;
 
 /** Tells the operator how a failed task can run again. docs/operations.md lists the cases. */
 final class RepairAdvice {
@@ -13,6 +14,10 @@ final class RepairAdvice {
   static String describeFailure(JobTopology job, TaskId task, PermanentFailureException failure) {
     String repair = "`braid repair " + job.name() + "`";
     String accept = "`braid repair " + job.name() + " --accept-loss`";
+    String lossAdvice =
+        task.kind() == TaskKind.SOURCE
+            ? "To continue without those records, run " + accept
+            : RepairRefusedException.describeNewJob(job);
     String advice =
         switch (failure.getDiagnosis().kind()) {
           case EXTERNAL -> "Remove the cause, then run " + repair;
@@ -25,21 +30,19 @@ final class RepairAdvice {
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
           case EXPIRY_LOST, EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
-          case SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP ->
-              "A replay from this checkpoint would lack events. Restore a newer backup, or run %s to see what would be lost"
-                  .formatted(repair);
           case TRUNCATED ->
-              "If a replica with those records leads again, run `braid restart %s %s`. To continue without those records, run %s"
-                  .formatted(job.name(), job.getTaskName(task), accept);
-          case DELETED, DIVERGED -> "To continue without those records, run " + accept;
+              "If a replica with those records leads again, run `braid restart %s %s`. %s"
+                  .formatted(job.name(), job.getTaskName(task), lossAdvice);
+          case DELETED, DIVERGED, SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP -> lossAdvice;
           case UNREADABLE ->
-              "To try again, run `braid restart %s %s`. To continue without those records, run %s"
-                  .formatted(job.name(), job.getTaskName(task), accept);
+              "To try again, run `braid restart %s %s`. %s"
+                  .formatted(job.name(), job.getTaskName(task), lossAdvice);
           case TOPIC_CHANGED ->
               task.kind() == TaskKind.SINK
                   ? "To write all rows to a new topic, delete the topic if it exists, then run "
                       + repair
-                  : "To continue with a new topic of that name, run " + accept;
+                  : "To continue with a new topic of that name, run `braid repair %s --accept-loss --resume-from OFFSETS`"
+                      .formatted(job.name());
         };
     String message = String.valueOf(failure.getMessage());
     // The cause of a stored input loss already has the advice.

@@ -94,6 +94,14 @@ final class ReplayRunner {
     }
   }
 
+  /** Must precede {@link Task#tryHalt}, so that the stored head covers the replays (R14). */
+  void prepareSourceHalt() {
+    enterPhase(Phase.DISABLED);
+    if (source != null) {
+      source.setReplayedOffset(sentOffset);
+    }
+  }
+
   /** Must be called before the source task is discarded and {@code finalState} is reported. */
   void prepareSourceEnd(TaskState finalState, Diagnosis diagnosis) {
     if (source != null && finalState != TaskState.STOPPED) {
@@ -153,11 +161,10 @@ final class ReplayRunner {
     }
   }
 
-  /** A repair of lost input relies on the failure's head, or on Kafka's end offset at that time. */
-  private boolean permitsReplays(Diagnosis.Kind failure) {
+  /** A skip of lost input relies on the failure's head, which no replay may pass. */
+  private static boolean permitsReplays(Diagnosis.Kind failure) {
     return switch (failure) {
       case EXTERNAL, STATE_LOST, STATE_OUTDATED, FUNCTION_FAILED -> true;
-      case DELETED, UNREADABLE -> hasSourceHead();
       default -> false;
     };
   }

@@ -7,6 +7,7 @@ import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskKind;
@@ -179,7 +180,7 @@ final class TaskRunner {
     if (assignment.isHandingOver() && !state.isPublishing() && state != TaskState.STOPPED) {
       stop();
     }
-    if (hasEnded() || !hasLease) {
+    if ((hasEnded() && !isHalted()) || !hasLease) {
       return Clock.NEVER;
     }
     if (nowNanos >= deadlineNanos) {
@@ -248,6 +249,12 @@ final class TaskRunner {
     deadlineNanos = Math.min(deadlineNanos, storeDeadline);
     Task task = current.getTask();
     if (task == null) {
+      return;
+    }
+    if (isHalted()) {
+      long haltDeadline = task.step(nowNanos);
+      deadlineNanos = Math.min(deadlineNanos, haltDeadline);
+      updateHaltDiagnosis(task);
       return;
     }
     replays.setSource(task);
@@ -412,12 +419,44 @@ final class TaskRunner {
 
   private void failTask(PermanentFailureException failure) {
     Task task = loaded == null ? null : loaded.getTask();
+    boolean halts = task != null && tryHaltSource(task, failure.getDiagnosis());
+    if (halts && isHalted()) {
+      return;
+    }
     diagnosis =
-        task == null ? failure.getDiagnosis() : task.completeDiagnosis(failure.getDiagnosis());
+        task == null || !halts ? failure.getDiagnosis() : task.findHaltDiagnosis().orElseThrow();
     String cause =
         RepairAdvice.describeFailure(placement.getTopology(), assignment.task(), failure);
     LOGGER.error("Task {} epoch {} has stopped: {}", getName(), getEpoch(), cause);
-    endEpoch(TaskState.FAILED, cause);
+    if (halts) {
+      endCause = cause;
+      stopProgress = StopProgress.NONE;
+      setState(TaskState.FAILED);
+    } else {
+      endEpoch(TaskState.FAILED, cause);
+    }
+  }
+
+  private boolean tryHaltSource(Task task, Diagnosis failure) {
+    if (!isSource() || !InputLoss.isInputLoss(assignment.task(), failure)) {
+      return false;
+    }
+    replays.prepareSourceHalt();
+    deadlineNanos = 0;
+    return task.tryHalt(failure);
+  }
+
+  /** Returns whether the task has failed, but still serves what it has read (R14). */
+  private boolean isHalted() {
+    return state == TaskState.FAILED && loaded != null;
+  }
+
+  private void updateHaltDiagnosis(Task task) {
+    Diagnosis current = task.findHaltDiagnosis().orElseThrow();
+    if (!current.equals(diagnosis)) {
+      diagnosis = current;
+      sendReport();
+    }
   }
 
   private boolean needsHandover() {

@@ -1,6 +1,7 @@
 package dev.braid.core.job;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * @param resultLoss with the cause {@code EXPIRED_ROWS_LOST}, what is lost in place of a range
  * @param lastRead after a truncation, the end of the lost records that the job had read, or null.
  *     The election of their replica can restore them.
- * @param inputLeaderEpochs in the last gap of a repair, the leader epoch of each input partition at
- *     that repair, or else null. The repair's gaps explain no loss in a later leader change (R10).
+ * @param headOffset for a skip, the cursor that every receiver had saved when it was accepted
+ *     (R14). It is null for any other gap, which may omit events that were published.
  */
+@JsonIgnoreProperties("inputLeaderEpochs")
 public record AcceptedGap(
     TaskId source,
     List<TaskId> tasks,
@@ -38,11 +40,11 @@ public record AcceptedGap(
     @Nullable Integer endLeaderEpoch,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResultLoss resultLoss,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogPosition lastRead,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Integer> inputLeaderEpochs) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long headOffset) {
   /** The offset of a {@link #lastRead} whose source did not know what earlier epochs had read. */
   public static final long UNKNOWN_READ_OFFSET = Long.MAX_VALUE;
 
-  /** Creates a gap without {@link #inputLeaderEpochs}. */
+  /** Creates a gap that is no skip. */
   public AcceptedGap(
       TaskId source,
       List<TaskId> tasks,
@@ -92,20 +94,14 @@ public record AcceptedGap(
         null);
   }
 
-  public AcceptedGap withInputLeaderEpochs(List<Integer> epochs) {
-    return new AcceptedGap(
-        source,
-        tasks,
-        fromOffset,
-        readOffset,
-        toOffset,
-        cause,
-        acceptedWallMillis,
-        leaderEpoch,
-        endLeaderEpoch,
-        resultLoss,
-        lastRead,
-        List.copyOf(epochs));
+  @JsonIgnore
+  public boolean isSkip() {
+    return headOffset != null;
+  }
+
+  @JsonIgnore
+  public boolean isTruncation() {
+    return cause == Diagnosis.Kind.TRUNCATED || cause == Diagnosis.Kind.DIVERGED;
   }
 
   /**
@@ -155,19 +151,27 @@ public record AcceptedGap(
     if (isFoundBySink()) {
       return "the published events that Kafka lost, in any partition";
     }
-    if (toOffset <= fromOffset) {
-      return "no records";
+    long firstLostOffset = headOffset == null ? fromOffset : Math.max(fromOffset, headOffset);
+    if (toOffset <= firstLostOffset) {
+      return isSkip() ? "no events, but rejected_count may lack earlier records" : "no records";
     }
     long to = JobOffsets.toKafkaOffset(toOffset);
-    long from = Math.max(0, to - (toOffset - fromOffset));
+    long from = Math.max(0, to - (toOffset - firstLostOffset));
     String records =
         switch (cause) {
           case TRUNCATED -> "the records that Kafka lost from offset " + to + " on";
           case DIVERGED -> "the records that Kafka lost, and those before offset " + to;
-          case TOPIC_CHANGED -> "the records of the deleted topic";
+          case TOPIC_CHANGED ->
+              "the records of the deleted topic"
+                  + (to == 0 ? "" : ", and those before offset " + to + " of the new one");
           default ->
               to == 0 ? "the records that Kafka lost" : "offsets " + from + " to " + (to - 1);
         };
+    if (isSkip()) {
+      boolean isExactRange =
+          JobOffsets.getGeneration(firstLostOffset) == JobOffsets.getGeneration(toOffset);
+      return records + (isExactRange ? "" : ", unless the job has already counted them");
+    }
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
       return "the events of hot keys that a rebuilt partial task had counted before offset "
           + to

@@ -13,7 +13,7 @@ import dev.braid.state.Horizon;
  *     checkpoint. It is recorded only for owners, and for partial tasks that have rows or have
  *     resumed from a backup.
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
- *     that concern the task. For a sink task, those gaps no longer permit a lower version (R10).
+ *     that concern the task.
  * @param horizonMillis all partial tasks of the owner have stored this horizon, and no higher one
  *     takes effect (R13)
  * @param releasedEmitLimit the source may have passed every stored emit limit up to this offset
@@ -67,11 +67,6 @@ public record CheckpointRecord(
         Math.max(passedGapCount, other.passedGapCount),
         Math.max(horizonMillis, other.horizonMillis),
         Math.max(releasedEmitLimit, other.releasedEmitLimit));
-  }
-
-  /** Returns the record of a task that a repair lets replay across the gaps that it had passed. */
-  public CheckpointRecord withoutPassedGaps() {
-    return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, releasedEmitLimit);
   }
 
   /** Returns the record of a partial task that a repair resumes from a backup. */

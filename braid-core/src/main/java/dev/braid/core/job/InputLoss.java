@@ -2,22 +2,33 @@ package dev.braid.core.job;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import java.util.OptionalLong;
 
 /**
- * A task's finding that Kafka has lost input which the job had read. The cluster state holds it
- * until a repair accepts it, because a later epoch may no longer find the evidence.
+ * A task's finding that input is lost or unreadable. The cluster state holds it until a repair
+ * skips that input or the source can read it again, because a later epoch may find neither the
+ * evidence nor the source's head.
  *
  * @param epoch the epoch of {@code task} that has failed with {@code cause}
  */
 public record InputLoss(TaskId task, int epoch, String cause, Diagnosis diagnosis) {
   /** Returns whether a failure of {@code task} with {@code diagnosis} reports such a loss. */
   public static boolean isInputLoss(TaskId task, Diagnosis diagnosis) {
-    return (task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK)
-        && (diagnosis.kind() == Diagnosis.Kind.TRUNCATED
-            || diagnosis.kind() == Diagnosis.Kind.DIVERGED);
+    return switch (diagnosis.kind()) {
+      case TRUNCATED, DIVERGED -> task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
+      case DELETED, UNREADABLE, TOPIC_CHANGED -> task.kind() == TaskKind.SOURCE;
+      default -> false;
+    };
   }
 
   public PermanentFailureException createFailure() {
     return new PermanentFailureException(cause, diagnosis);
+  }
+
+  /** Returns the offset that no epoch of the source reads past while this loss is stored (R14). */
+  public OptionalLong findHead() {
+    return diagnosis.headStatus() == Diagnosis.HeadStatus.UNKNOWN
+        ? OptionalLong.empty()
+        : OptionalLong.of(diagnosis.sentOffset());
   }
 }

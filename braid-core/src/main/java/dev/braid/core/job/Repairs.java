@@ -45,6 +45,7 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
             gap ->
                 gap.source().equals(source)
                     && gap.tasks().isEmpty()
+                    && !gap.isSkip()
                     && gap.toOffset() > acceptedOffset)
         .toList();
   }
@@ -61,11 +62,21 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
   }
 
-  /**
-   * Returns whether the operator has ever accepted that rows may cover less than published ones.
-   */
+  /** Returns whether a result topic may have rows that an earlier release has lowered. */
   public boolean hasInputGap() {
-    return gaps.stream().anyMatch(gap -> gap.resultLoss() == null);
+    return gaps.stream().anyMatch(gap -> gap.resultLoss() == null && !gap.isSkip());
+  }
+
+  /** Returns the head of the last skip of {@code source}, or 0. It serves no lower cursor (R14). */
+  public long findLowestCursor(TaskId source) {
+    long lowestCursor = 0;
+    for (AcceptedGap gap : gaps) {
+      Long headOffset = gap.headOffset();
+      if (headOffset != null && gap.source().equals(source)) {
+        lowestCursor = Math.max(lowestCursor, headOffset);
+      }
+    }
+    return lowestCursor;
   }
 
   /** Returns those of {@code losses} that no gap accepts, merged into one for each partition. */
@@ -85,26 +96,15 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
         .anyMatch(gap -> gap.fromOffset() <= fromOffset && toOffset <= gap.toOffset());
   }
 
-  /** Returns whether {@code receiver} may skip offsets in a replay from {@code cursors}. */
+  /** Returns whether {@code receiver} would cross a gap that is no skip, from {@code cursors}. */
   public boolean hasGapAfter(int group, TaskId receiver, long[] cursors) {
     return gaps.stream()
         .anyMatch(
             gap ->
-                gap.affectsAnyTask(group, List.of(receiver))
+                !gap.isSkip()
+                    && gap.affectsAnyTask(group, List.of(receiver))
                     && gap.source().index() < cursors.length
                     && gap.toOffset() > cursors[gap.source().index()]);
-  }
-
-  /**
-   * Returns whether two checkpoints of {@code receiver} may include different events before the
-   * same cursors, because one of them follows a replay across a gap.
-   */
-  public boolean mayCheckpointsDiverge(TaskId receiver) {
-    return gaps.stream()
-        .anyMatch(
-            gap ->
-                gap.resultLoss() == null
-                    && (permitsRewind(receiver) || gap.tasks().contains(receiver)));
   }
 
   /**

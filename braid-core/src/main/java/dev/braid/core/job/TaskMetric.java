@@ -25,6 +25,8 @@ public enum TaskMetric {
   BUFFER_BYTES(false, "Size of the source's output buffer."),
   BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),
   REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),
+  TRUNCATION_CHECKS(
+      true, "Checks in which a source's partition still had all that the job has read"),
   BACKFILLED_RECORDS(true, "Input records read from Kafka again for a waiting receiver."),
   DELTAS_APPLIED(true, "Combined deltas applied to the task's state."),
   UNCONFIRMED_ROWS(false, "Changed rows in memory that a sink has not confirmed."),

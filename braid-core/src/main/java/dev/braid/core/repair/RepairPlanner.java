@@ -2,21 +2,19 @@ package dev.braid.core.repair;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.Kind;
-import dev.braid.base.runtime.LogPosition;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
-import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,11 +24,6 @@ import java.util.stream.IntStream;
 
 /** Derives a {@link RepairPlan} from the diagnoses of failed tasks. See journal/repair.md. */
 public final class RepairPlanner {
-  /** Receivers with the same sources and the same kind of loss share their gaps. */
-  private record ReceiverGroup(TaskKind taskKind, int view, Kind cause, int partition) {}
-
-  private static final int ALL_PARTITIONS = -1;
-
   private final JobTopology job;
   private final TopicSnapshot topics;
   private final long wallMillis;
@@ -61,14 +54,28 @@ public final class RepairPlanner {
    * Plans the repair of the failures and the result losses in {@code reports}.
    *
    * @throws IllegalArgumentException if the job cannot continue with a recreated input topic yet
+   * @throws RepairRefusedException if a failed task could continue only with lower rows
    */
   public static RepairPlan planRepair(
-      JobTopology job, List<TaskReport> reports, TopicSnapshot topics, long wallMillis) {
+      JobTopology job,
+      List<TaskReport> reports,
+      TopicSnapshot topics,
+      ResumeOffsets resumeOffsets,
+      long wallMillis) {
     List<TaskReport> failures =
         reports.stream().filter(report -> report.state() == TaskState.FAILED).toList();
     RepairPlanner planner = new RepairPlanner(job, topics, wallMillis);
     listResultLosses(job, reports).forEach(planner::acceptResultLoss);
-    return new RepairPlan(job, planner.repairJob(failures), failures);
+    return new RepairPlan(job, planner.repairJob(failures, resumeOffsets), failures);
+  }
+
+  /** Returns whether a source in {@code reports} has lost input, and cannot be skipped yet. */
+  public static boolean hasUnsavedHead(List<TaskReport> reports) {
+    return reports.stream()
+        .anyMatch(
+            report ->
+                isHaltedSource(report)
+                    && report.diagnosis().headStatus() != Diagnosis.HeadStatus.SAVED);
   }
 
   /** Returns the losses in {@code reports} that the operator has yet to accept. */
@@ -98,43 +105,22 @@ public final class RepairPlanner {
             null));
   }
 
-  private JobTopology repairJob(List<TaskReport> failures) {
-    checkInputTopic(failures);
-    Map<ReceiverGroup, List<TaskReport>> receivers = new LinkedHashMap<>();
+  private JobTopology repairJob(List<TaskReport> failures, ResumeOffsets resumeOffsets) {
+    checkInputTopic(failures, resumeOffsets);
+    List<Long> newTopicOffsets =
+        isInputRecreated() ? resumeOffsets.resolveOffsets(job, topics) : List.of();
     for (TaskReport failure : failures) {
       TaskId task = failure.task();
-      Diagnosis diagnosis = failure.diagnosis();
-      if (diagnosis.kind() == Kind.STATE_LOST) {
-        rebuildCounts.merge(task.pack(), 1, Integer::sum);
-      } else if (diagnosis.kind() == Kind.STATE_OUTDATED
-          || diagnosis.kind() == Kind.STATE_PRECEDES_GAP
-          || diagnosis.kind() == Kind.SPLIT_EVENTS_LOST) {
-        rebuildCounts.putIfAbsent(task.pack(), 0);
-      }
-      if (task.kind() == TaskKind.SOURCE) {
-        repairSource(task, diagnosis);
-      } else if (task.kind() != TaskKind.SINK) {
-        int partition =
-            diagnosis.kind() == Kind.UNREADABLE ? diagnosis.partition() : ALL_PARTITIONS;
-        receivers
-            .computeIfAbsent(
-                new ReceiverGroup(task.kind(), task.stage(), diagnosis.kind(), partition),
-                group -> new ArrayList<>())
-            .add(failure);
-      } else if (diagnosis.kind() == Kind.DIVERGED) {
-        int group = job.findGroup(job.plan().sinks().get(task.stage()).view());
+      if (task.kind() == TaskKind.SOURCE && isInputRecreated()) {
         gaps.add(
-            AcceptedGap.ofReceivers(
-                TaskId.ofSource(group, 0), List.of(task), 0, 0, Kind.DIVERGED, wallMillis));
+            new SkipPlanner(job, failure, topics, wallMillis)
+                .planNewTopic(newTopicOffsets.get(task.index())));
+      } else if (isHaltedSource(failure) && failure.diagnosis().kind() != Kind.TOPIC_CHANGED) {
+        gaps.add(new SkipPlanner(job, failure, topics, wallMillis).planSkip());
       }
     }
-    receivers.forEach(this::repairReceivers);
-    gaps.addAll(ReplayLosses.listLosses(job, failures, gaps, wallMillis));
+    failures.stream().filter(failure -> !isHaltedSource(failure)).forEach(this::repairTask);
     gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
-    if (gaps.size() > job.repairs().gaps().size()) {
-      int lastIndex = gaps.size() - 1;
-      gaps.set(lastIndex, gaps.get(lastIndex).withInputLeaderEpochs(topics.leaderEpochs()));
-    }
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
         topics.inputTopicId(),
@@ -142,12 +128,67 @@ public final class RepairPlanner {
         new Repairs(List.copyOf(gaps), Collections.unmodifiableMap(rebuildCounts)));
   }
 
+  private static boolean isHaltedSource(TaskReport failure) {
+    return failure.task().kind() == TaskKind.SOURCE
+        && InputLoss.isInputLoss(failure.task(), failure.diagnosis());
+  }
+
+  private void repairTask(TaskReport failure) {
+    TaskId task = failure.task();
+    switch (failure.diagnosis().kind()) {
+      case STATE_LOST -> {
+        checkRebuildIsExact(task, failure.diagnosis());
+        rebuildCounts.merge(task.pack(), 1, Integer::sum);
+      }
+      case STATE_OUTDATED -> rebuildCounts.putIfAbsent(task.pack(), 0);
+      case DELETED, UNREADABLE, TRUNCATED, DIVERGED, STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST ->
+          throw new RepairRefusedException(
+              job,
+              task,
+              task.kind() == TaskKind.SINK
+                  ? "its result topic has events that Kafka has lost"
+                  : "Kafka cannot supply all records after its saved state");
+      case EXTERNAL,
+          TOPIC_CHANGED,
+          TOPIC_IN_USE,
+          FUNCTION_FAILED,
+          EXPIRY_LOST,
+          EXPIRED_ROWS_LOST -> {}
+    }
+  }
+
+  /** A source holds no rows. If its rebuild lacks records, it stops again and needs a skip. */
+  private void checkRebuildIsExact(TaskId task, Diagnosis diagnosis) {
+    if (task.kind() != TaskKind.AGGREGATE && task.kind() != TaskKind.PARTIAL) {
+      return;
+    }
+    int group = job.findGroup(task.stage());
+    List<TaskId> contributors = new ArrayList<>(List.of(task));
+    if (task.kind() == TaskKind.AGGREGATE) {
+      contributors.addAll(new KeyRouter(job).listCandidates(task));
+    }
+    List<Long> startOffsets = job.getGroup(group).startOffsets();
+    if (diagnosis.toOffset() > diagnosis.fromOffset()
+        || gaps.stream().anyMatch(gap -> gap.affectsAnyTask(group, contributors))
+        || IntStream.range(0, startOffsets.size())
+            .anyMatch(
+                partition -> topics.startOffsets().get(partition) > startOffsets.get(partition))) {
+      throw new RepairRefusedException(
+          job, task, "its state is lost, and Kafka no longer has all records of the job");
+    }
+  }
+
   private boolean isInputRecreated() {
     return !topics.inputTopicId().equals(job.input().topicId());
   }
 
-  private void checkInputTopic(List<TaskReport> failures) {
+  private void checkInputTopic(List<TaskReport> failures, ResumeOffsets resumeOffsets) {
     String topic = job.plan().source().topic();
+    if (resumeOffsets.isStated() && !isInputRecreated()) {
+      throw new IllegalArgumentException(
+          "--resume-from applies only to a recreated input topic, but '%s' is the one that the job has read"
+              .formatted(topic));
+    }
     if (topics.endOffsets().size() < job.countSources()) {
       throw new IllegalArgumentException(
           "input topic '%s' has %d partitions, but the job needs at least %d"
@@ -159,159 +200,6 @@ public final class RepairPlanner {
         throw new IllegalArgumentException(
             "input topic '%s' was recreated, but %s has not stopped yet; try again in a few seconds"
                 .formatted(topic, job.getTaskName(task)));
-      }
-    }
-  }
-
-  private void repairSource(TaskId source, Diagnosis diagnosis) {
-    long jobStartOffset = getJobStartOffset(source);
-    if (isInputRecreated()) {
-      beginGeneration(source, Diagnosis.ofKind(Kind.TOPIC_CHANGED), 0, 0);
-      return;
-    }
-    long sentOffset = Math.min(diagnosis.sentOffset(), getEndOffset(source));
-    switch (diagnosis.kind()) {
-      case STATE_LOST -> {
-        if (getRetainedOffset(source) > jobStartOffset) {
-          omitRange(source, diagnosis, jobStartOffset, getRetainedOffset(source), sentOffset);
-        }
-      }
-      case DELETED ->
-          omitRange(
-              source,
-              diagnosis,
-              diagnosis.fromOffset(),
-              Math.max(diagnosis.toOffset(), getRetainedOffset(source)),
-              sentOffset);
-      case UNREADABLE ->
-          omitRange(
-              source,
-              diagnosis,
-              diagnosis.fromOffset(),
-              Math.max(
-                  diagnosis.fromOffset(), Math.min(diagnosis.toOffset(), getEndOffset(source))),
-              sentOffset);
-      case TRUNCATED -> {
-        long kafkaOffset = JobOffsets.toKafkaOffset(diagnosis.toOffset());
-        beginGeneration(source, diagnosis, getGaps(source).findJobOffset(kafkaOffset), kafkaOffset);
-      }
-      case DIVERGED ->
-          beginGeneration(
-              source, diagnosis, 0, findFirstUnreadOffset(source, diagnosis, sentOffset));
-      case EXTERNAL,
-          TOPIC_CHANGED,
-          TOPIC_IN_USE,
-          FUNCTION_FAILED,
-          STATE_OUTDATED,
-          EXPIRY_LOST,
-          SPLIT_EVENTS_LOST,
-          STATE_PRECEDES_GAP,
-          EXPIRED_ROWS_LOST -> {}
-    }
-  }
-
-  /** Returns a Kafka offset after all that any generation has read, since its log may be back. */
-  private long findFirstUnreadOffset(TaskId source, Diagnosis diagnosis, long sentOffset) {
-    if (diagnosis.toOffset() == AcceptedGap.UNKNOWN_READ_OFFSET) {
-      // A lost log is back, and the job may have counted any of its records.
-      return topics.endOffsets().get(source.index());
-    }
-    long readOffset =
-        getGaps(source).listTruncations().stream()
-            .mapToLong(gap -> gap.findLastRead().orElseThrow().offset())
-            .filter(offset -> offset != AcceptedGap.UNKNOWN_READ_OFFSET)
-            .reduce(JobOffsets.toKafkaOffset(sentOffset), Math::max);
-    return Math.min(readOffset, topics.endOffsets().get(source.index()));
-  }
-
-  /** Records after the range are uncounted too, if they may have been sent with a lost hot set. */
-  private void omitRange(
-      TaskId source, Diagnosis cause, long fromOffset, long readOffset, long sentOffset) {
-    long derivableOffset = job.hotKeyPolicy().findFirstDerivableOffset(readOffset);
-    long toOffset = Math.max(readOffset, Math.min(derivableOffset, sentOffset));
-    addSourceGap(source, cause, fromOffset, readOffset, toOffset);
-  }
-
-  /** Omits all offsets from {@code fromOffset} on, and continues at Kafka's {@code kafkaOffset}. */
-  private void beginGeneration(TaskId source, Diagnosis cause, long fromOffset, long kafkaOffset) {
-    long toOffset = JobOffsets.fromKafkaOffset(getGaps(source).getGeneration() + 1, kafkaOffset);
-    addSourceGap(source, cause, fromOffset, toOffset, toOffset);
-  }
-
-  private void addSourceGap(
-      TaskId source, Diagnosis cause, long fromOffset, long readOffset, long toOffset) {
-
-    int endLeaderEpoch = topics.leaderEpochs().get(source.index());
-    // Records of the current leader epoch are not among the lost ones.
-    LogPosition lastRead =
-        cause.kind() == Kind.TRUNCATED || cause.kind() == Kind.DIVERGED
-            ? new LogPosition(
-                cause.isLastReadExact()
-                    ? cause.lastRead().offset()
-                    : AcceptedGap.UNKNOWN_READ_OFFSET,
-                Math.min(cause.lastRead().leaderEpoch(), endLeaderEpoch - 1))
-            : null;
-    Integer leaderEpoch =
-        cause.leaderEpoch() < 0 || cause.kind() == Kind.DIVERGED ? null : cause.leaderEpoch();
-    // A new generation that starts at a known truncation is checked through leaderEpoch.
-    boolean needsEndCheck =
-        JobOffsets.getGeneration(toOffset) == getGaps(source).getGeneration()
-            || (leaderEpoch == null && JobOffsets.toKafkaOffset(toOffset) > 0);
-    gaps.add(
-        new AcceptedGap(
-            source,
-            List.of(),
-            fromOffset,
-            readOffset,
-            toOffset,
-            cause.kind(),
-            wallMillis,
-            leaderEpoch,
-            needsEndCheck && endLeaderEpoch >= 0 ? endLeaderEpoch : null,
-            null,
-            lastRead));
-  }
-
-  /** A receiver reports only its first loss, so this covers all partitions that may have one. */
-  private void repairReceivers(ReceiverGroup group, List<TaskReport> failures) {
-    List<TaskId> tasks = failures.stream().map(TaskReport::task).toList();
-    List<TaskId> sources =
-        IntStream.range(0, job.countSources())
-            .mapToObj(partition -> TaskId.ofSource(job.findGroup(group.view()), partition))
-            .toList();
-    boolean hasFailedReplay =
-        failures.stream()
-            .map(TaskReport::diagnosis)
-            .anyMatch(loss -> loss.toOffset() > loss.fromOffset());
-    boolean isReset =
-        group.cause() == Kind.STATE_LOST
-            && group.taskKind() == TaskKind.PARTIAL
-            && (hasFailedReplay
-                || sources.stream()
-                    .anyMatch(source -> findLossEnd(source) > getJobStartOffset(source)));
-    for (TaskId source : sources) {
-      long fromOffset = getJobStartOffset(source);
-      long toOffset =
-          switch (group.cause()) {
-            case STATE_LOST -> isReset ? getEndOffset(source) : findLossEnd(source);
-            case DELETED -> findDeletionEnd(source);
-            default -> 0;
-          };
-      List<Diagnosis> reported =
-          failures.stream()
-              .map(TaskReport::diagnosis)
-              .filter(loss -> loss.partition() == source.index())
-              .toList();
-      if (group.cause() == Kind.DELETED || group.cause() == Kind.UNREADABLE) {
-        toOffset = reported.stream().map(Diagnosis::toOffset).reduce(toOffset, Math::max);
-        if (reported.size() == failures.size()) {
-          fromOffset = reported.stream().mapToLong(Diagnosis::fromOffset).min().orElseThrow();
-        }
-      }
-      if (toOffset > fromOffset || isReset) {
-        gaps.add(
-            AcceptedGap.ofReceivers(
-                source, tasks, fromOffset, toOffset, group.cause(), wallMillis));
       }
     }
   }
@@ -336,44 +224,5 @@ public final class RepairPlanner {
               }
             });
     return List.copyOf(results);
-  }
-
-  /** Returns the end of all that a replay from the job's start would lack. */
-  private long findLossEnd(TaskId source) {
-    return gaps.stream()
-        .filter(gap -> gap.source().equals(source) && gap.tasks().isEmpty())
-        .map(AcceptedGap::toOffset)
-        .reduce(findDeletionEnd(source), Math::max);
-  }
-
-  /** Returns the end of the deleted records and of those whose hot sets derive from them, or 0. */
-  private long findDeletionEnd(TaskId source) {
-    long retainedOffset = getRetainedOffset(source);
-    return retainedOffset <= getJobStartOffset(source)
-        ? 0
-        : Math.min(
-            job.hotKeyPolicy().findFirstDerivableOffset(retainedOffset), getEndOffset(source));
-  }
-
-  private long getJobStartOffset(TaskId source) {
-    return job.getGroup(source.stage()).startOffsets().get(source.index());
-  }
-
-  private long getRetainedOffset(TaskId source) {
-    return isInputRecreated()
-        ? 0
-        : getGaps(source).findJobOffset(topics.startOffsets().get(source.index()));
-  }
-
-  private long getEndOffset(TaskId source) {
-    long generation = getGaps(source).getGeneration();
-    return isInputRecreated()
-        ? JobOffsets.fromKafkaOffset(generation + 1, 0)
-        : JobOffsets.fromKafkaOffset(generation, topics.endOffsets().get(source.index()));
-  }
-
-  /** Returns the source's gaps from before this repair. */
-  private PartitionGaps getGaps(TaskId source) {
-    return new PartitionGaps(job.selectGroup(source.stage()), source.index());
   }
 }

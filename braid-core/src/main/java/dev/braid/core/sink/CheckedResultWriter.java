@@ -38,13 +38,6 @@ final class CheckedResultWriter {
     return position;
   }
 
-  /** Returns the {@link RowStatus#retainedPosition} of partitions that have lost nothing. */
-  ResultPosition describeIntactPartitions() {
-    int[] epochs = new int[currentEpochs.length];
-    Arrays.fill(epochs, ResultWriter.CURRENT_EPOCH);
-    return new ResultPosition(position.offsets(), epochs);
-  }
-
   void initialize(Callback<ResultPosition> callback) {
     writer.initialize(
         chainCallback(

@@ -14,7 +14,6 @@ import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -25,10 +24,9 @@ final class ResultEncoder {
   /**
    * The records of the first frames, and their encoded {@link VersionEntry entries} by frame.
    *
-   * @param loweringEdges the edges with a tombstone, or with a record that has a lower version than
-   *     its key has in the topic
+   * @param hasLowerVersion whether a record has a lower version than its key has in the topic
    */
-  record Transaction(ResultBatch batch, List<byte[]> frameEntries, BitSet loweringEdges) {
+  record Transaction(ResultBatch batch, List<byte[]> frameEntries, boolean hasLowerVersion) {
     int frameCount() {
       return frameEntries.size();
     }
@@ -66,7 +64,7 @@ final class ResultEncoder {
     ResultBatch batch = new ResultBatch();
     List<byte[]> frameEntries = new ArrayList<>();
     ByteWriter entries = new ByteWriter();
-    BitSet loweringEdges = new BitSet();
+    boolean[] hasLowerVersion = {false};
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
       entries.clear();
@@ -76,18 +74,17 @@ final class ResultEncoder {
           layout,
           () -> batch.getSizeBytes() - startBytes >= maxBytesPerFrame,
           (key, offset, length, row, blobs) -> {
-            SinkFrame.ScannedRecord written = sinkFrame.findLastRecord(key, offset, length);
+            VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
             json.clear();
             json.writeByte('{');
             formatter.writeFields(key, offset, length, row, blobs, json);
             json.writeByte('}');
             long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
             long version = row[RowLayout.VERSION];
-            if (written != null && version < written.entry().version()) {
-              loweringEdges.set(sinkFrame.edge());
+            if (written != null && version < written.version()) {
+              hasLowerVersion[0] = true;
             }
-            // After an accepted loss, a new row may have a version that the topic already has.
-            if (written == null || !written.isLastValue(valueHash)) {
+            if (written == null || written.valueHash() != valueHash) {
               OptionalInt requiredBytes = sizeLimit.findRequiredBytes(length, json.size());
               if (requiredBytes.isPresent()) {
                 sinkFrame
@@ -98,32 +95,13 @@ final class ResultEncoder {
                             requiredBytes.getAsInt()));
                 return;
               }
-              if (written != null) {
-                // After an accepted loss, a later row can equal the scanned record again.
-                written.markSuperseded();
-              }
               batch.addRecord(findPartition(key, offset, length), key, offset, length, json);
               hasher.createEntry(key, offset, length, valueHash, version).writeTo(entries);
             }
           });
       frameEntries.add(entries.toByteArray());
     }
-    return new Transaction(batch, frameEntries, loweringEdges);
-  }
-
-  /** Encodes the tombstones of one owner's {@code keys}. It may run on the event loop. */
-  Transaction encodeTombstones(int edge, List<byte[]> keys) {
-    ResultBatch batch = new ResultBatch();
-    ByteWriter entries = new ByteWriter();
-    ByteWriter emptyValue = new ByteWriter(0);
-    long valueHash = KeyHash.hashKey(emptyValue.getArray(), 0, 0);
-    for (byte[] key : keys) {
-      batch.addRecord(findPartition(key, 0, key.length), key, 0, key.length, emptyValue);
-      hasher.createEntry(key, 0, key.length, valueHash, 0).writeTo(entries);
-    }
-    BitSet loweringEdges = new BitSet();
-    loweringEdges.set(edge);
-    return new Transaction(batch, List.of(entries.toByteArray()), loweringEdges);
+    return new Transaction(batch, frameEntries, hasLowerVersion[0]);
   }
 
   private int findPartition(byte[] key, int offset, int length) {

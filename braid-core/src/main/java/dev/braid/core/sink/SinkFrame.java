@@ -14,18 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param rejectedRows collects the rows that the encoding leaves out because of their size
  */
 record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans, List<RejectedRow> rejectedRows) {
-  /** A key's last record in the scanned ranges, and the scan's table that has it. */
-  record ScannedRecord(WrittenVersions versions, VersionEntry entry) {
-    /** Returns whether the record has {@code valueHash}, and the sink has encoded no later one. */
-    boolean isLastValue(long valueHash) {
-      return entry.valueHash() == valueHash && !versions.isSuperseded(entry);
-    }
-
-    void markSuperseded() {
-      versions.markSuperseded(entry);
-    }
-  }
-
   SinkFrame(int edge, RowFrame frame, List<TopicScan> scans) {
     this(edge, frame, scans, new ArrayList<>());
   }
@@ -36,12 +24,11 @@ record SinkFrame(int edge, RowFrame frame, List<TopicScan> scans, List<RejectedR
   }
 
   /** Returns the key's last record in the scanned ranges, or null. It may block on the disk. */
-  @Nullable ScannedRecord findLastRecord(byte[] key, int offset, int length) {
+  @Nullable VersionEntry findLastRecord(byte[] key, int offset, int length) {
     for (int index = 0; index < scans.size(); index++) {
-      WrittenVersions versions = scans.get(index).getVersions();
-      VersionEntry entry = versions.findEntry(key, offset, length);
+      VersionEntry entry = scans.get(index).getVersions().findEntry(key, offset, length);
       if (entry != null) {
-        return new ScannedRecord(versions, entry);
+        return entry;
       }
     }
     return null;

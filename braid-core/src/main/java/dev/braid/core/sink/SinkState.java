@@ -8,7 +8,6 @@ package dev.braid.core.sink;
  * UNINITIALIZED -> INITIALIZING   the retry delay has passed
  * INITIALIZING  -> IDLE           the producer is initialized, so the task subscribes
  * IDLE          -> ENCODING       frames are ready
- * IDLE          -> COMMITTING     removed keys need tombstones
  * ENCODING      -> ENCODED        the background thread has built the batch
  * ENCODED       -> COMMITTING     a step, which holds the lease, starts the transaction
  * ENCODED       -> IDLE           the topic already has every row of the frames
@@ -45,7 +44,7 @@ enum SinkState {
           case IDLE -> this == INITIALIZING || this == ENCODED || this == COMMITTING;
           case ENCODING -> this == IDLE;
           case ENCODED -> this == ENCODING;
-          case COMMITTING -> this == ENCODED || this == IDLE;
+          case COMMITTING -> this == ENCODED;
           case DRAINING -> this == ENCODING || this == COMMITTING;
         };
     if (!isLegal) {

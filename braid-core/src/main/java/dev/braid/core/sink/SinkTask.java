@@ -15,14 +15,12 @@ import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.edge.RowReceiver;
-import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
-import dev.braid.core.read.ReadReply;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
@@ -33,11 +31,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -75,7 +71,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final ResultEncoder encoder;
   private final RejectedKeyLimit rejectedKeyLimit;
   private final RowReceiver owners;
-  private final OpenGaps gaps;
+
   private final SnapshotFilter filter;
   private final PoolAccount memory;
   private final long[] unconfirmedFrameBytes;
@@ -85,9 +81,6 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** Counts scanned records, on the connector's threads, and merge steps and compared frames. */
   private final LongAdder scanStepCount = new LongAdder();
-
-  /** The searches for which first frames wait, by edge. */
-  private final Map<Integer, RemovedKeySearch> searches = new TreeMap<>();
 
   /** The frames of the transaction that is being encoded or committed. */
   private List<SinkFrame> openFrames = List.of();
@@ -106,9 +99,6 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   /** What the transaction counts as until it is encoded. */
   private long reservedBytes;
-
-  /** Rows and tombstones alternate, so that neither delays the other without limit. */
-  private boolean hasCommittedTombstonesLast;
 
   private boolean isStopping;
   private long leaderCheckNanos;
@@ -131,7 +121,6 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     this.owners =
         new RowReceiver(
             context, context.getRouter().listSinkSenders(plan.view(), context.getId()), this);
-    this.gaps = new OpenGaps(context, owners);
     this.unconfirmedFrameBytes = new long[owners.getEdgeCount()];
     this.writer =
         RepairedResultWriter.openWriter(
@@ -153,17 +142,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (loss.isPresent()) {
       throw loss.get().createFailure();
     }
-    gaps.openNewGaps();
     transitionTo(SinkState.UNINITIALIZED);
   }
 
   @Override
   public void handleMessage(Message message) {
-    if (message.header().type() == MessageType.READ_REPLY) {
-      ReadReply reply = ReadReply.readFrom(message.payload());
-      searches.values().forEach(search -> search.handleReply(reply));
-      return;
-    }
     if (message.header().type() != MessageType.ROW_FRAME) {
       throw new FormatException("a sink task got a message of type " + message.header().type());
     }
@@ -192,21 +175,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   @Override
-  public boolean isAwaitingSnapshot(int edge) {
-    return gaps.isOpen(edge);
-  }
-
-  @Override
-  public CheckpointRecord describeCheckpoints() {
-    return gaps.describeCheckpoints();
-  }
-
-  @Override
   public void handlePlacement() {
     owners.handlePlacement();
-    if (gaps.openNewGaps() && state.isSubscribed()) {
-      owners.subscribeAll();
-    }
   }
 
   @Override
@@ -214,31 +184,22 @@ public final class SinkTask implements Task, RowReceiver.Listener {
     if (!state.isSubscribed()) {
       return state == SinkState.UNINITIALIZED ? maybeInitialize(nowNanos) : Clock.NEVER;
     }
-    long searchDeadline = advanceSearches(nowNanos);
     long deadline =
         filter.maybeStartScan(
             nowNanos,
             this::isInOpenTransaction,
             positionCheckCount > 0 || owners.hasUnansweredEdges());
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
-    if (state == SinkState.ENCODED
-        && Objects.requireNonNull(encoded).loweringEdges().stream()
-            .allMatch(gaps::pollLeaderEpochs)) {
-      hasCommittedTombstonesLast = false;
+    if (state == SinkState.ENCODED) {
       commitBatch(Objects.requireNonNull(encoded));
-    }
-    if (state == SinkState.IDLE && !hasCommittedTombstonesLast) {
-      maybeCommitTombstones();
     }
     if (state == SinkState.IDLE) {
       deadline =
           Math.min(deadline, Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos)));
-      maybeCommitTombstones();
     }
-    gaps.closeEdges();
     filter.closeUnusedScans(readyFrames);
     memory.setUsedBytes(computeUsedBytes());
-    return Math.min(deadline, searchDeadline);
+    return deadline;
   }
 
   @Override
@@ -334,71 +295,11 @@ public final class SinkTask implements Task, RowReceiver.Listener {
                 return;
               }
               if (retained.isNone()) {
-                addFirstFrame(edge, frame);
+                filter.addFrame(edge, frame);
               } else {
                 requestAllRows(edge, frame.confirmedPosition(), retained);
               }
             }));
-  }
-
-  private void addFirstFrame(int edge, RowFrame frame) {
-    if (gaps.checkNeedsAllRows(edge, frame)) {
-      owners.subscribeToAllRows(edge, checkedWriter.describeIntactPartitions());
-      return;
-    }
-    if (!RemovedKeySearch.isNeeded(context, frame, checkedWriter.getPosition().offsets())) {
-      filter.addFrame(edge, frame);
-      return;
-    }
-    Consumer<Exception> onFailure =
-        failure -> {
-          if (owners.isCurrent(edge, frame)) {
-            handleScanFailure(failure);
-          }
-        };
-    searches.put(
-        edge,
-        new RemovedKeySearch(
-            context, writer, scanStepCount, owners.getSender(edge), frame, onFailure));
-  }
-
-  /**
-   * Passes on the first frames whose search has finished, and returns the time of the next call.
-   */
-  private long advanceSearches(long nowNanos) {
-    long deadline = Clock.NEVER;
-    for (var entries = searches.entrySet().iterator(); entries.hasNext(); ) {
-      Map.Entry<Integer, RemovedKeySearch> entry = entries.next();
-      int edge = entry.getKey();
-      RemovedKeySearch search = entry.getValue();
-      if (!owners.isCurrent(edge, search.getFirstFrame())) {
-        entries.remove();
-      } else if (!isInOpenTransaction(edge)) {
-        long[] endOffsets = checkedWriter.getPosition().offsets();
-        deadline = Math.min(deadline, search.advanceSearch(nowNanos, endOffsets));
-        if (search.isFinished()) {
-          entries.remove();
-          filter.addFrame(edge, search.getFirstFrame());
-        }
-      }
-    }
-    return deadline;
-  }
-
-  /** {@link #advanceSearches} must have removed the searches of ended subscriptions. */
-  private void maybeCommitTombstones() {
-    searches.forEach(
-        (edge, search) -> {
-          if (state == SinkState.IDLE
-              && search.hasRemovedKeys()
-              && gaps.pollLeaderEpochs(edge)
-              && (gaps.permitsLowerVersions(edge, search.getFirstFrame())
-                  || search.verifyRemovedKeys())) {
-            hasCommittedTombstonesLast = true;
-            openFrames = List.of(new SinkFrame(edge, search.getFirstFrame(), List.of()));
-            commitBatch(encoder.encodeTombstones(edge, search.takeRemovedKeys()));
-          }
-        });
   }
 
   private boolean isInOpenTransaction(int edge) {
@@ -520,11 +421,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void commitBatch(ResultEncoder.Transaction transaction) {
-    if (openFrames.stream()
-        .anyMatch(
-            open ->
-                transaction.loweringEdges().get(open.edge())
-                    && !gaps.permitsLowerVersions(open.edge(), open.frame()))) {
+    if (transaction.hasLowerVersion()) {
       throw new PermanentFailureException(
           "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
               .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
@@ -691,9 +588,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   private void confirmFrame(SinkFrame written) {
-    // During a search, the transaction held only tombstones and none of the frame's rows.
-    if (owners.isCurrent(written.edge(), written.frame())
-        && !searches.containsKey(written.edge())) {
+    if (owners.isCurrent(written.edge(), written.frame())) {
       unconfirmedFrameBytes[written.edge()] = 0;
       written.rejectedRows().forEach(row -> rejectedKeyLimit.checkRow(row, context.getNanos()));
       owners.confirmFrame(written.edge(), written.frame(), written.rejectedRows());

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * owner, without the frame's settled ranges.
  *
  * <p>A scan that skips offsets can find a record that a skipped one has superseded. That is
- * harmless only while versions rise. So once a job has accepted a loss of input, each scan covers
- * all records of its owners from its first offset on.
+ * harmless only while versions rise. So if an earlier release may have lowered rows, each scan
+ * covers all records of its owners from its first offset on.
  */
 final class SnapshotFilter {
   private static final class Edge {
@@ -101,14 +101,8 @@ final class SnapshotFilter {
     return !openScans.isEmpty();
   }
 
-  /**
-   * Continues the scans that Kafka has interrupted. The last transaction may have aborted, so only
-   * the new subscriptions' scans can tell which records are superseded. No encoding may be running.
-   */
+  /** Continues the scans that Kafka has interrupted. */
   void resumeScans() {
-    openScans.stream()
-        .filter(TopicScan::isComplete)
-        .forEach(scan -> scan.getVersions().clearSupersededMarks());
     openScans.forEach(TopicScan::resumeScan);
   }
 

@@ -231,21 +231,12 @@ final class TopicScan {
 
   /** Returns whether the range excludes the records that the topic had before this job. */
   private boolean followsJobStart(long[] fromOffsets, long[] toOffsets) {
-    return ResultPosition.isAtMost(computeJobStartOffsets(context, toOffsets), fromOffsets);
-  }
-
-  /** Returns where the job's records start, in the generation of {@code toOffsets}. */
-  static long[] computeJobStartOffsets(TaskContext context, long[] toOffsets) {
     ResultTopic topic = context.getTopology().results().get(context.getId().stage());
     int[] partitions = topic.listPartitions(context.getId().index());
-    long[] startOffsets = new long[partitions.length];
-    Arrays.setAll(
-        startOffsets,
-        index ->
-            JobOffsets.fromKafkaOffset(
-                JobOffsets.getGeneration(toOffsets[index]),
-                topic.startOffsets().get(partitions[index])));
-    return startOffsets;
+    // A topic that has replaced the first one was empty.
+    return JobOffsets.getGeneration(toOffsets[0]) > 0
+        || ResultPosition.isAtMost(
+            Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray(), fromOffsets);
   }
 
   private int getRequestRecordCount() {

@@ -72,7 +72,7 @@ final class VersionBuffer {
   }
 
   /** Returns the slot of the entry for {@code key}, or else a free one. */
-  int findSlot(VersionEntry key) {
+  private int findSlot(VersionEntry key) {
     int mask = keyHashes.length - 1;
     int slot = (int) (key.seededKeyHash() >>> Integer.SIZE) & mask;
     while (seededKeyHashes[slot] != 0

@@ -70,12 +70,6 @@ final class VersionRun {
     return floor.compareKeyTo(key) == 0 ? floor : null;
   }
 
-  /** Returns the index in this run of the entry for {@code key}, which must exist. */
-  int findEntryIndex(VersionEntry key) {
-    return Math.toIntExact(
-        (long) findFileIndex(key) * FILE_ENTRY_COUNT + loadBlock(key).findEntryIndex(key));
-  }
-
   /** Starts to read all entries. The cursor deletes each file that it has read. */
   Cursor consumeEntries() {
     return new Cursor();

@@ -1,7 +1,6 @@
 package dev.braid.core.sink;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +25,6 @@ final class WrittenVersions {
 
   /** In the order of the topic, so no run has a higher level than the one before it. */
   private final List<VersionRun> runs = new ArrayList<>();
-
-  /** The indexes of the entries whose key has a later record than the range has. */
-  private final BitSet supersededIndexes = new BitSet(0);
 
   private @Nullable VersionRunMerge merge;
   private int firstMergedIndex;
@@ -80,23 +76,6 @@ final class WrittenVersions {
   @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
     VersionEntry hashedKey = hasher.createEntry(key, offset, length, 0, 0);
     return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
-  }
-
-  /** Notes a later record of a key that has an entry. No entry may be added afterwards. */
-  void markSuperseded(VersionEntry entry) {
-    supersededIndexes.set(findEntryIndex(entry));
-  }
-
-  void clearSupersededMarks() {
-    supersededIndexes.clear();
-  }
-
-  boolean isSuperseded(VersionEntry entry) {
-    return supersededIndexes.get(findEntryIndex(entry));
-  }
-
-  private int findEntryIndex(VersionEntry entry) {
-    return runs.isEmpty() ? buffer.findSlot(entry) : runs.get(0).findEntryIndex(entry);
   }
 
   private void flushBuffer() {

@@ -9,6 +9,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -35,6 +36,10 @@ final class DeltaSender {
 
   private @Nullable MessageHeader header;
   private boolean isStarted;
+
+  /** Stays set after a failure has interrupted {@link #sendBatch}. */
+  private boolean isSendingBatch;
+
   private long endOffset;
   private long trimOffset;
   private long nextNoticeNanos;
@@ -64,6 +69,11 @@ final class DeltaSender {
 
   boolean isStarted() {
     return isStarted;
+  }
+
+  /** Returns whether every live receiver has got its deltas of all batches. */
+  boolean isConsistent() {
+    return !isSendingBatch;
   }
 
   /** Makes the next step tell all receivers the current {@link SourceProgress}. */
@@ -113,6 +123,16 @@ final class DeltaSender {
       return;
     }
     long cursor = receivers.getCursor(receiver);
+    long lowestCursor = context.getTopology().repairs().findLowestCursor(context.getId());
+    if (cursor < lowestCursor) {
+      refuseReplay(
+          receiver,
+          Diagnosis.Kind.STATE_PRECEDES_GAP,
+          lowestCursor,
+          "lost input was skipped when the task had saved the offsets before "
+              + JobOffsets.toKafkaOffset(lowestCursor));
+      return;
+    }
     if (receivers.mayRewind(receiver)) {
       trimOffset = Math.min(trimOffset, cursor);
     }
@@ -160,6 +180,7 @@ final class DeltaSender {
 
   /** Appends a new batch to the output buffer, and sends its sections to the live receivers. */
   void sendBatch(DeltaBatch batch) {
+    isSendingBatch = true;
     buffer.addBatch(batch);
     endOffset = batch.toOffset();
     header = null;
@@ -180,6 +201,7 @@ final class DeltaSender {
         receivers.setBehind(receiver, true);
       }
     }
+    isSendingBatch = false;
   }
 
   long step(long nowNanos) {

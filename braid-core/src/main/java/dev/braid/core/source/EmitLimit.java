@@ -4,7 +4,9 @@ import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.metadata.SourceOffsets;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.RestoredCheckpoint;
+import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -18,6 +20,9 @@ final class EmitLimit {
 
   /** The confirmed limits of this epoch that are not released. */
   private final NavigableSet<Long> bindingLimits = new TreeSet<>();
+
+  /** The limits of final checkpoints. The source does not read the one offset that they permit. */
+  private final Set<Long> finalLimits = new HashSet<>(0);
 
   private long releasableLimit;
   private long retainedLimit = NONE;
@@ -50,7 +55,36 @@ final class EmitLimit {
    * were deleted or replaced.
    */
   long getLimit() {
+    long limit = getStoredLimit();
+    return limit != NONE && finalLimits.contains(limit) ? limit - 1 : limit;
+  }
+
+  /** Returns {@link #getLimit} as checkpoints and releases name it. */
+  long getStoredLimit() {
     return Math.min(bindingLimits.isEmpty() ? NONE : bindingLimits.first(), capturedLimit);
+  }
+
+  boolean isBoundByFinalLimit() {
+    return getLimit() < getStoredLimit();
+  }
+
+  /** Returns whether a stored {@code limit} declares its checkpoint's position an exact head. */
+  static boolean isFinalLimit(long limit, long position) {
+    return limit == position + 1;
+  }
+
+  /** Returns whether a stopping source has yet to store that it has ended at {@code position}. */
+  boolean lacksFinalLimit(long position) {
+    return position >= releasableLimit && !isFinalLimit(confirmedLimit, position);
+  }
+
+  /** Chooses the limit of a checkpoint of a source that has ended at {@code position} (R14). */
+  long captureFinalLimit(long position) {
+    capturedLimit = Math.max(position, releasableLimit) + 1;
+    if (isFinalLimit(capturedLimit, position)) {
+      finalLimits.add(capturedLimit);
+    }
+    return capturedLimit;
   }
 
   /** Returns the highest limit that a higher one in a confirmed checkpoint has replaced, or 0. */

@@ -36,6 +36,9 @@ final class LeaderEpochHistory {
   private long endOffset;
   private List<AcceptedGap> truncations = List.of();
 
+  /** The lowest leader epoch that a batch after {@link #endOffset} may have. */
+  private int minNextEpoch = UNKNOWN_LEADER_EPOCH;
+
   /** Creates a history that knows no offset. */
   LeaderEpochHistory(String topic, int partition) {
     this("partition " + partition + " of topic '" + topic + "'");
@@ -90,12 +93,18 @@ final class LeaderEpochHistory {
     return TruncationCheck.NONE;
   }
 
+  /** Makes {@link #appendBatch} refuse unread records from before {@code leaderEpoch}. */
+  void requireEpoch(int leaderEpoch) {
+    minNextEpoch = Math.max(minNextEpoch, leaderEpoch);
+  }
+
   /** Checks and records the live reader's next batch. */
   void appendBatch(RecordBatch batch) {
     checkBatch(batch);
     if (batch.toOffset() <= endOffset) {
       return;
     }
+    checkEpochDoesNotFall(batch);
     appendRange(batch.fromOffset(), batch.leaderEpoch());
     endOffset = batch.toOffset();
   }
@@ -201,6 +210,24 @@ final class LeaderEpochHistory {
       possibleEpoch = Math.max(possibleEpoch, leaderEpochs.getInt(range));
     }
     return possibleEpoch;
+  }
+
+  /**
+   * Within one log, leader epochs never fall. So a lower one is from a log that was lost before.
+   */
+  private void checkEpochDoesNotFall(RecordBatch batch) {
+    int minEpoch =
+        leaderEpochs.isEmpty() ? minNextEpoch : Math.max(minNextEpoch, leaderEpochs.topInt());
+    if (batch.leaderEpoch() != UNKNOWN_LEADER_EPOCH && batch.leaderEpoch() < minEpoch) {
+      throw new PermanentFailureException(
+          "%s has offset %d of leader epoch %d after leader epoch %d, so records that the job counted before a truncation may be there again"
+              .formatted(
+                  partitionName,
+                  JobOffsets.toKafkaOffset(batch.fromOffset()),
+                  batch.leaderEpoch(),
+                  minEpoch),
+          Diagnosis.ofRange(Diagnosis.Kind.DIVERGED, 0, AcceptedGap.UNKNOWN_READ_OFFSET));
+    }
   }
 
   private void checkNotRestored(RecordBatch batch, AcceptedGap truncation) {

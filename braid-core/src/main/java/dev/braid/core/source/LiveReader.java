@@ -34,6 +34,9 @@ final class LiveReader {
   /** Null while the source has released it, which it does between batches when memory is short. */
   private @Nullable BatchBuilder builder;
 
+  /** Stays set after a failure has interrupted the decoding, whose batch must not be sent. */
+  private boolean isDecoding;
+
   private long builderBytes;
   private long recordCount;
   private long chunkRecordCount;
@@ -89,7 +92,9 @@ final class LiveReader {
     long cutOffset = sender.findNextCut(position);
     BatchBuilder batch = openBuilder();
     long previousRecordCount = batch.getRecordCount();
+    isDecoding = true;
     batch.addRecords(records, Math.min(cutOffset, limit), () -> isStepOverdue(nowNanos));
+    isDecoding = false;
     recordCount += batch.getRecordCount() - previousRecordCount;
     clocks.observeRecords(window, position, batch.getPosition());
     if (batch.getPosition() == cutOffset || batch.isFull(limits.maxBatchDeltas())) {
@@ -132,6 +137,11 @@ final class LiveReader {
       flushBatch(nowNanos);
     }
     return builder == null || builder.isEmpty() ? Clock.NEVER : nextFlushNanos;
+  }
+
+  /** Returns whether the observer has seen exactly the records before the position. */
+  boolean isConsistent() {
+    return !isDecoding;
   }
 
   void close() {

@@ -26,7 +26,8 @@ final class OverdueRelease {
 
   /** Returns whether the release waits until the older retained checkpoint is replaced (R11). */
   boolean needsCheckpoint(long position, long nowNanos) {
-    return isOverdue(position, nowNanos) && emitLimit.getLimit() > emitLimit.getUnretainedLimit();
+    return isOverdue(position, nowNanos)
+        && emitLimit.getStoredLimit() > emitLimit.getUnretainedLimit();
   }
 
   /**
@@ -42,7 +43,9 @@ final class OverdueRelease {
       lastRecordedLimit = recordedLimit;
     }
     long unretainedLimit = emitLimit.getUnretainedLimit();
-    if (!isDeleting && isOverdue(position, nowNanos) && emitLimit.getLimit() <= unretainedLimit) {
+    if (!isDeleting
+        && isOverdue(position, nowNanos)
+        && emitLimit.getStoredLimit() <= unretainedLimit) {
       isDeleting = true;
       store.deleteSupersededCheckpoints(
           () -> {
@@ -54,7 +57,9 @@ final class OverdueRelease {
   }
 
   private boolean isOverdue(long position, long nowNanos) {
-    return nowNanos >= recordDeadlineNanos
-        && emitLimit.getLimit() <= Math.min(position, emitLimit.getReleasableLimit());
+    // After an abandoned stop, the source has no input left to read while it waits.
+    return (nowNanos >= recordDeadlineNanos || emitLimit.isBoundByFinalLimit())
+        && emitLimit.getLimit() <= position
+        && emitLimit.getStoredLimit() <= emitLimit.getReleasableLimit();
   }
 }

@@ -204,17 +204,14 @@ final class PartitionMonitor {
     return context.getPlacement().findInputLoss(context.getId());
   }
 
-  /** Stops the task with {@code loss}, unless a replica with the lost records leads again. */
+  /** Stops the task with {@code loss}, unless the partition may have its records again. */
   private void requestLossCheck(InputLoss loss) {
     LogPosition lost = loss.diagnosis().lastRead();
     input.requestOffsetsAndEpochEnd(
         lost.leaderEpoch(),
         context.createCallback(
             result -> {
-              long endOffset =
-                  Math.min(result.epochEndOffset(), JobOffsets.toKafkaOffset(result.endOffset()));
-              if (lost.leaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
-                  || endOffset < lost.offset()) {
+              if (isStillLost(loss.diagnosis(), result)) {
                 throw loss.createFailure();
               }
               isLossReverted = true;
@@ -222,6 +219,19 @@ final class PartitionMonitor {
               nextRequestNanos = context.getNanos();
             },
             this::handleFailure));
+  }
+
+  /**
+   * Only reading tells whether an unreadable record still is, and a changed topic gives no reply.
+   */
+  private static boolean isStillLost(Diagnosis loss, PartitionOffsets result) {
+    LogPosition lost = loss.lastRead();
+    long endOffset =
+        Math.min(result.epochEndOffset(), JobOffsets.toKafkaOffset(result.endOffset()));
+    if (loss.isTruncation()) {
+      return lost.leaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH || endOffset < lost.offset();
+    }
+    return loss.kind() == Diagnosis.Kind.DELETED && result.startOffset() >= loss.toOffset();
   }
 
   private TruncationCheck chooseCheck() {

@@ -215,7 +215,8 @@ public final class ReplayTask implements Backfill.Listener {
   }
 
   private void handleOffsets(PartitionOffsets offsets) {
-    if (output != null) {
+    // A stored head counts only while no epoch sends beyond it (R14).
+    if (output != null || context.getPlacement().findInputLoss(context.getId()).isPresent()) {
       return;
     }
     long head = chooseHead(offsets);

@@ -31,6 +31,8 @@ import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +78,17 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   /** How far a {@link ReplayTask} of this epoch has sent before this task's start. */
   private long replayedOffset;
 
+  /** The head in the predecessor's final checkpoint, or {@link EmitLimit#NONE} (R14). */
+  private long finalHead = EmitLimit.NONE;
+
+  /** The head of the source's stored {@link InputLoss}, or {@link EmitLimit#NONE} (R14). */
+  private long storedHead;
+
+  /** Exists once the source has found input lost. */
+  private @Nullable InputHalt halt;
+
   private int capturedLeaderEpoch;
+  private long truncationCheckCount;
   private boolean isCurrent;
 
   /** Exists while the job stops. */
@@ -161,6 +173,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             ? Math.max(0, leaderEpochs.createCheck().leaderEpoch())
             : metadata.checkedLeaderEpoch();
     this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, /* isExcluded= */ false);
+    this.storedHead = findStoredHead();
+    if (EmitLimit.isFinalLimit(inheritedLimit, position)) {
+      finalHead = position;
+      inheritedLimit = EmitLimit.NONE;
+    }
   }
 
   @Override
@@ -168,6 +185,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (inheritedLimit <= getReleasedLimit()) {
       // The checkpoint is a backup, or the later ones were deleted.
       inheritedLimit = EmitLimit.NONE;
+    }
+    if (finalHead < getReleasedLimit()) {
+      finalHead = EmitLimit.NONE;
     }
     if (monitor.hasUncheckedLoss() && reader.getPosition() > captured.position()) {
       // This epoch was loaded before the loss was stored, and may have read replacements.
@@ -191,7 +211,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (message.header().type() != MessageType.DELTA_STATUS) {
       throw new FormatException("a source task got a message of type " + message.header().type());
     }
-    if (!evidence.isExcluded()) {
+    if (halt != null) {
+      halt.recordStatus(
+          message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
+      if (!halt.isServing()) {
+        return;
+      }
+    } else if (!evidence.isExcluded()) {
       evidence.recordStatus(
           message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
       updateTruncationStatus();
@@ -201,6 +227,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void handlePlacement() {
+    storedHead = findStoredHead();
     emitLimit.releaseLimits(getReleasedLimit(), reader.getPosition());
     if (ruleSwitch.adoptStoredSwitch()) {
       reader.setRules(ruleSwitch.getRules());
@@ -209,6 +236,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public long step(long nowNanos) {
+    if (halt != null) {
+      return halt.isServing() ? serveReadRecords(nowNanos) : Clock.NEVER;
+    }
+
     long deadline = readRecords(nowNanos) ? nowNanos : Clock.NEVER;
     deadline = Math.min(deadline, reader.step(nowNanos));
     if (!isCurrent
@@ -224,9 +255,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       deadline = nowNanos;
     }
     deadline = Math.min(deadline, backfill.step(nowNanos));
-    if (!buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset)) {
-      buffer.evictOverBudget();
-    }
+    trimBuffer();
     if (sender.isStarted()) {
       deadline =
           Math.min(
@@ -269,7 +298,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     }
     FinalCheckpoint progress =
         FinalCheckpoint.of(
-            !isAheadOfRetained(),
+            !isAheadOfRetained()
+                && !(hasReachedStop() && emitLimit.lacksFinalLimit(reader.getPosition())),
             isPublishing() && findCheckpointedOffset() >= reader.getPosition());
     return stopAlignment.refineProgress(progress, reader.getPosition());
   }
@@ -292,13 +322,19 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public void collectStatistics(TaskStatistics statistics) {
     Map<TaskMetric, Long> values = statistics.values();
+    values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
+    if (halt != null) {
+      // The offsets may belong to a log that no longer exists.
+      return;
+    }
     values.put(TaskMetric.POSITION, JobOffsets.toKafkaOffset(reader.getPosition()));
     values.put(TaskMetric.RECORDS_READ, reader.getRecordCount());
     values.put(TaskMetric.RECORDS_READ_IN_PARALLEL, reader.getChunkRecordCount());
+    values.put(TaskMetric.TRUNCATION_CHECKS, truncationCheckCount);
     values.put(TaskMetric.BUFFER_BYTES, buffer.getSizeBytes());
     values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
-    values.put(TaskMetric.BACKFILLED_RECORDS, backfill.getBackfilledRecordCount());
+
     long checkpointedOffset = findCheckpointedOffset();
     values.put(TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
     PartitionOffsets offsets = monitor.getOffsets();
@@ -313,37 +349,24 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   @Override
-  public Diagnosis completeDiagnosis(Diagnosis diagnosis) {
-    if (monitor.hasUncheckedLoss() && InputLoss.isInputLoss(context.getId(), diagnosis)) {
-      return getStoredLoss().diagnosis();
+  public boolean tryHalt(Diagnosis diagnosis) {
+    if (halt != null) {
+      halt.stopServing();
+    } else if (sender.isStarted()) {
+      halt = createHalt(diagnosis);
+      sender.requestNotices();
     }
-    long head = computeHead(reader.getPosition());
-    // Deletion also takes the records that a receiver would need for a replay.
-    long fromOffset =
-        diagnosis.kind() == Diagnosis.Kind.DELETED
-            ? Math.min(diagnosis.fromOffset(), sender.getTrimOffset())
-            : diagnosis.fromOffset();
-    long lossOffset =
-        diagnosis.kind() == Diagnosis.Kind.TRUNCATED
-            ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
-            : fromOffset;
-    boolean namesLostRecord = !diagnosis.lastRead().equals(LogPosition.NONE);
-    TruncationCheck lastRead = leaderEpochs.createCheck();
-    if (evidence.getHighestCursor().offset() > lastRead.offset()
-        && gaps.findOmittedStart(evidence.getHighestCursor().offset() - 1).isEmpty()) {
-      lastRead = evidence.getHighestCursor();
+    return halt != null;
+  }
+
+  @Override
+  public Optional<Diagnosis> findHaltDiagnosis() {
+    if (halt == null) {
+      return Optional.empty();
     }
-    return new Diagnosis(
-        diagnosis.kind(),
-        context.getId().index(),
-        fromOffset,
-        diagnosis.toOffset(),
-        head == SourceProgress.UNKNOWN_HEAD
-            ? Math.max(diagnosis.sentOffset(), reader.getPosition())
-            : head,
-        leaderEpochs.findEpochBefore(lossOffset),
-        namesLostRecord ? diagnosis.lastRead() : lastRead.toLogPosition(),
-        !namesLostRecord && isPublishing() && evidence.isExcluded());
+    boolean needsCheckpoint =
+        halt.isServing() && reader.isConsistent() && reader.getPosition() > retained.position();
+    return Optional.of(halt.describeLoss(!needsCheckpoint));
   }
 
   @Override
@@ -357,8 +380,14 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public Urgency getUrgency() {
     long position = reader.getPosition();
-    if (emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset())
-        || overdueRelease.needsCheckpoint(position, context.getNanos())) {
+    if (halt != null) {
+      return position > retained.position() ? Urgency.IMMEDIATE : Urgency.NONE;
+    }
+    boolean needsLimit =
+        hasReachedStop()
+            ? emitLimit.lacksFinalLimit(position)
+            : emitLimit.needsCheckpoint(position, computeHead(position), getStableOffset());
+    if (needsLimit || overdueRelease.needsCheckpoint(position, context.getNanos())) {
       return Urgency.IMMEDIATE;
     }
     if (stopAlignment != null && isAheadOfRetained()) {
@@ -378,8 +407,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     long position = reader.getPosition();
     captured = new Coverage(position, getTrimBlock());
     long limit =
-        emitLimit.captureLimit(
-            position, computeHead(position), getStableOffset(), context.getNanos());
+        hasReachedStop()
+            ? emitLimit.captureFinalLimit(position)
+            : emitLimit.captureLimit(
+                position, computeHead(position), getStableOffset(), context.getNanos());
     leaderEpochs.discardBefore(sender.getTrimOffset());
     capturedLeaderEpoch = evidence.getCheckedLeaderEpoch();
     return new SourceMetadata(
@@ -434,6 +465,90 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         evidence.getCheckedLeaderEpoch());
   }
 
+  private InputHalt createHalt(Diagnosis diagnosis) {
+    Diagnosis loss =
+        monitor.hasUncheckedLoss() ? getStoredLoss().diagnosis() : describeLoss(diagnosis);
+    long earlierHead = Math.min(finalHead, storedHead);
+    if (isPublishing() && evidence.isExcluded()) {
+      // Until then, Kafka's end offset may precede records that were published and lost.
+      earlierHead = Math.min(earlierHead, initialHead);
+    }
+    boolean mayHaveReplacements =
+        loss.isTruncation() && !evidence.isExcluded() && !monitor.hasUncheckedLoss();
+    boolean isServing = sender.isConsistent() && !mayHaveReplacements;
+    long lastOffset = reader.isConsistent() ? reader.getPosition() : sender.getEndOffset();
+    long sentOffset = Math.max(replayedOffset, isServing ? lastOffset : receivers.getSentOffset());
+    return new InputHalt(context, loss, sentOffset, earlierHead, isServing);
+  }
+
+  private Diagnosis describeLoss(Diagnosis diagnosis) {
+    // Deletion also takes the records that a successor would read again.
+    long fromOffset =
+        diagnosis.kind() == Diagnosis.Kind.DELETED
+            ? Math.min(
+                diagnosis.fromOffset(), Math.min(sender.getTrimOffset(), retained.position()))
+            : diagnosis.fromOffset();
+    long lossOffset =
+        diagnosis.kind() == Diagnosis.Kind.TRUNCATED
+            ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
+            : fromOffset;
+    TruncationCheck lastRead = leaderEpochs.createCheck();
+    if (evidence.getHighestCursor().offset() > lastRead.offset()
+        && gaps.findOmittedStart(evidence.getHighestCursor().offset() - 1).isEmpty()) {
+      lastRead = evidence.getHighestCursor();
+    }
+    return new Diagnosis(
+        diagnosis.kind(),
+        context.getId().index(),
+        fromOffset,
+        diagnosis.toOffset(),
+        diagnosis.sentOffset(),
+        leaderEpochs.findEpochBefore(lossOffset),
+        diagnosis.lastRead().equals(LogPosition.NONE)
+            ? lastRead.toLogPosition()
+            : diagnosis.lastRead(),
+        Diagnosis.HeadStatus.UNKNOWN);
+  }
+
+  /** The step of a halted source. Returns the time of the next call. */
+  private long serveReadRecords(long nowNanos) {
+    long deadline =
+        reader.isConsistent()
+            ? Math.min(reader.step(nowNanos), checkpointer.step(nowNanos))
+            : Clock.NEVER;
+    deadline = Math.min(deadline, Math.min(sender.step(nowNanos), backfill.step(nowNanos)));
+    trimBuffer();
+    return deadline;
+  }
+
+  private void trimBuffer() {
+    if (!buffer.discardCoveredSections(receivers.size(), receivers::getNeededOffset)) {
+      buffer.evictOverBudget();
+    }
+  }
+
+  private long findStoredHead() {
+    OptionalLong head =
+        context
+            .getPlacement()
+            .findInputLoss(context.getId())
+            .map(InputLoss::findHead)
+            .orElse(OptionalLong.empty());
+    return head.isPresent() ? gaps.skipOmitted(head.getAsLong()) : EmitLimit.NONE;
+  }
+
+  /** A gap of an earlier release may not tell restored records from those of a new leader. */
+  private boolean needsCurrentLeaderEpoch() {
+    return gaps.findLastGap()
+        .filter(
+            gap ->
+                gap.isTruncation()
+                    && gap.lastRead() == null
+                    && leaderEpochs.createCheck().offset() <= gap.toOffset()
+                    && reader.getPosition() <= gap.toOffset())
+        .isPresent();
+  }
+
   private InputLoss getStoredLoss() {
     return context.getPlacement().findInputLoss(context.getId()).orElseThrow();
   }
@@ -452,16 +567,26 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   private long getReadLimit() {
-    if (!monitor.isGapChecked() || monitor.hasUncheckedLoss()) {
+    if (!monitor.isGapChecked()
+        || monitor.hasUncheckedLoss()
+        || (!hasHead() && needsCurrentLeaderEpoch())) {
       return 0;
     }
-    long limit = Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit());
-    if (stopAlignment == null) {
-      return limit;
-    }
-    long stopOffset = StopOffset.computeOffset(context, initialHead, reader.getPosition());
-    return Math.min(
-        limit, Math.max(stopOffset, stopAlignment.getTargetOffset(reader.getPosition())));
+    long limit = Math.min(storedHead, Math.min(emitLimit.getLimit(), ruleSwitch.getReadLimit()));
+    return Math.min(limit, computeStopOffset());
+  }
+
+  private long computeStopOffset() {
+    long position = reader.getPosition();
+    return stopAlignment == null
+        ? Long.MAX_VALUE
+        : Math.max(
+            StopOffset.computeOffset(context, initialHead, position),
+            stopAlignment.getTargetOffset(position));
+  }
+
+  private boolean hasReachedStop() {
+    return isPublishing() && reader.getPosition() >= computeStopOffset();
   }
 
   /**
@@ -505,14 +630,18 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
    */
   private void handleOffsets(PartitionOffsets offsets) {
     if (initialHead == SourceProgress.UNKNOWN_HEAD) {
-      initialHead = Math.min(offsets.stableOffset(), inheritedLimit);
+      initialHead = Math.min(offsets.stableOffset(), Math.min(inheritedLimit, storedHead));
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
       evidence.recordHeadLeader(offsets.leaderEpoch());
+      if (needsCurrentLeaderEpoch()) {
+        leaderEpochs.requireEpoch(offsets.leaderEpoch());
+      }
       sender.requestNotices();
     }
     if (isPublishing() && monitor.isIntactThrough(initialHead)) {
       evidence.recordCheckedLeader(offsets.leaderEpoch());
+      truncationCheckCount += evidence.isExcluded() ? 1 : 0;
     }
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
@@ -547,14 +676,15 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   private SourceProgress describeProgress() {
     PartitionMonitor.TimeMark mark = monitor.findReachedMark(sender.getEndOffset());
+    OptionalLong exactHead = halt == null ? OptionalLong.empty() : halt.findHead();
     return new SourceProgress(
-        computeHead(sender.getEndOffset()),
+        exactHead.orElse(computeHead(sender.getEndOffset())),
         mark.wallMillis(),
         mark.endOffset(),
         context.getTopology().countSources(),
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
-        evidence.getStatus(),
+        exactHead.isPresent() ? TruncationStatus.EXCLUDED : evidence.getStatus(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }

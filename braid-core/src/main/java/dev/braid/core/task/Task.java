@@ -10,6 +10,7 @@ import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskStatistics;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One epoch of a task, after its checkpoint was restored. It is a single-threaded state machine. An
@@ -90,9 +91,17 @@ public interface Task {
     return List.of();
   }
 
-  /** Adds what the task knows to the diagnosis of the failure that ends it. */
-  default Diagnosis completeDiagnosis(Diagnosis diagnosis) {
-    return diagnosis;
+  /**
+   * Offers the task to outlive a failure, and returns whether it does. A source that has lost input
+   * then counts as failed, but still gets messages and steps (R14).
+   */
+  default boolean tryHalt(Diagnosis diagnosis) {
+    return false;
+  }
+
+  /** Returns the current diagnosis, once {@link #tryHalt} has succeeded. */
+  default Optional<Diagnosis> findHaltDiagnosis() {
+    return Optional.empty();
   }
 
   /** Releases Kafka clients and buffer memory. */

@@ -58,24 +58,6 @@ class WrittenVersionsTest {
         .isLessThanOrEqualTo((VersionEntry.BYTES + 1L) * keyCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1024, 1000", "16, 1000", "4096, 20000"})
-  void markSupersedesOnlyItsOwnKey(int bufferEntryCount, int keyCount) {
-    WrittenVersions versions = new WrittenVersions(files, bufferEntryCount, new VersionHasher(1));
-    for (int key = 0; key < keyCount; key++) {
-      addRecord(versions, key, 1);
-    }
-    prepareLookups(versions);
-
-    for (int key = 0; key < keyCount; key += 3) {
-      versions.markSuperseded(findEntry(versions, key));
-    }
-
-    for (int key = 0; key < keyCount; key++) {
-      assertThat(versions.isSuperseded(findEntry(versions, key))).isEqualTo(key % 3 == 0);
-    }
-  }
-
   @Test
   void corruptFileFailsTheLookup() {
     WrittenVersions versions = createVersionsOnDisk();

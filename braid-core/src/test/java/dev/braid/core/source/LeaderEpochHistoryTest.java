@@ -1,7 +1,6 @@
 package dev.braid.core.source;
 
 import static dev.braid.core.connector.RecordBatch.UNKNOWN_LEADER_EPOCH;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,12 +66,19 @@ class LeaderEpochHistoryTest {
   void truncationOfAnEarlierReleaseRefusesRecordsOfAWhollyLostLeaderEpoch() {
     LeaderEpochHistory history = createHistoryWithReleasedGap(0);
 
-    expectFailure(
-        "Records that a second unclean election restores can count twice",
-        "to raise a throwable",
-        () ->
-            assertThatThrownBy(() -> history.checkBatch(createBatch(RESUME_OFFSET, 1)))
-                .hasMessageContaining("again"));
+    history.requireEpoch(3);
+
+    assertThatThrownBy(() -> history.appendBatch(createBatch(RESUME_OFFSET, 1)))
+        .hasMessageContaining("again");
+  }
+
+  @Test
+  void refusesABatchWithALowerLeaderEpochThanTheOneBefore() {
+    LeaderEpochHistory history = createHistoryWithReleasedGap(0);
+    history.appendBatch(createBatch(RESUME_OFFSET, 2));
+
+    assertThatThrownBy(() -> history.appendBatch(createBatch(RESUME_OFFSET + 1, 1)))
+        .hasMessageContaining("offset 6 of leader epoch 1 after leader epoch 2");
   }
 
   /** {@code leaderEpoch} is that of the last record before the truncation. */

@@ -64,7 +64,7 @@ record ClusterReplacement(JobTopology job, Map<StoredCluster, String> newCluster
                             entry.getKey().id()))
             .collect(Collectors.joining("; "));
     throw HttpException.ofConflict(
-        "an exact repair is not possible: %s. If the job's cluster will return, repair the job then. If it is lost for good, run `braid repair %s --accept-loss`, which treats its topics as recreated"
+        "an exact repair is not possible: %s. If the job's cluster will return, repair the job then. If it is lost for good, run `braid repair %s --accept-loss`, which treats its topics as recreated. A recreated input topic also needs --resume-from"
             .formatted(replacements, job.name()));
   }
 

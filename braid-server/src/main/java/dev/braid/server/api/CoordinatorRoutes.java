@@ -67,7 +67,7 @@ public final class CoordinatorRoutes {
     this.submissionExecutor = submissionExecutor;
     directory = new JobDirectory(client, clusterState);
     repairer = new JobRepairer(access, topics, submissionExecutor);
-    submitter = new JobSubmitter(access, topics, functions, submissionExecutor);
+    submitter = new JobSubmitter(access, client, topics, functions, submissionExecutor);
   }
 
   public void addRoutes(Router router) {

@@ -13,6 +13,7 @@ import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
+import dev.braid.core.repair.ResumeOffsets;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -37,6 +39,11 @@ import java.util.stream.Collectors;
 record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor executor) {
   private static final int MAX_GAPS_IN_MESSAGE = 8;
 
+  /** How long a repair waits for the checkpoints that a skip needs. */
+  private static final long CHECKPOINT_TIMEOUT_MILLIS = 10_000;
+
+  private static final long POLL_INTERVAL_MILLIS = 200;
+
   /** {@code epoch} is the one that has failed. */
   private record TaskRepair(String task, int epoch, String action) {}
 
@@ -45,14 +52,40 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
   CompletableFuture<Response> repairJob(JobTopology job, Request request) {
     boolean acceptsLoss = request.getBooleanParameter("accept_loss");
     boolean takesOver = request.getBooleanParameter("take_over");
-    return access
-        .submitQuery(coordinator -> coordinator.listFailures(job.name()))
+    ResumeOffsets resumeOffsets = parseResumeOffsets(request);
+    return waitForSavedHeads(job, CHECKPOINT_TIMEOUT_MILLIS)
         .thenCombineAsync(
             access.submitQuery(
                 coordinator -> coordinator.getClusterState().getHeader().clusterId()),
-            (failures, clusterId) -> planRepair(job, failures, clusterId, takesOver, acceptsLoss),
+            (failures, clusterId) ->
+                planRepair(job, failures, clusterId, takesOver, acceptsLoss, resumeOffsets),
             executor)
         .thenCompose(plan -> applyPlan(plan, acceptsLoss));
+  }
+
+  private static ResumeOffsets parseResumeOffsets(Request request) {
+    String text = request.findParameter("resume_from");
+    try {
+      return text == null ? ResumeOffsets.UNSTATED : ResumeOffsets.parseOffsets(text);
+    } catch (IllegalArgumentException malformed) {
+      throw HttpException.ofBadRequest("resume_from " + malformed.getMessage());
+    }
+  }
+
+  /** Returns the job's failures once each skip is possible, or after {@code timeoutMillis}. */
+  private CompletableFuture<List<TaskReport>> waitForSavedHeads(
+      JobTopology job, long timeoutMillis) {
+    return access
+        .submitQuery(coordinator -> coordinator.listFailures(job.name()))
+        .thenCompose(
+            failures ->
+                timeoutMillis <= 0 || !RepairPlanner.hasUnsavedHead(failures)
+                    ? CompletableFuture.completedFuture(failures)
+                    : CompletableFuture.supplyAsync(
+                            () -> timeoutMillis - POLL_INTERVAL_MILLIS,
+                            CompletableFuture.delayedExecutor(
+                                POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))
+                        .thenCompose(remainingMillis -> waitForSavedHeads(job, remainingMillis)));
   }
 
   private RepairPlan planRepair(
@@ -60,7 +93,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       List<TaskReport> failures,
       long clusterId,
       boolean takesOver,
-      boolean acceptsLoss) {
+      boolean acceptsLoss,
+      ResumeOffsets resumeOffsets) {
     if (failures.isEmpty()
         && takesOver
         && job.input().hasOtherGroupOwner(topics.getStorage())
@@ -76,7 +110,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       JobTopology adopted = replacement.adoptClusterIds();
       RepairPlan plan =
           new JobRepairer(access, topics.bindToJob(adopted), executor)
-              .planTaskRepairs(adopted, failures, replacement.listSinks(), clusterId, takesOver);
+              .planTaskRepairs(
+                  adopted, failures, replacement.listSinks(), clusterId, takesOver, resumeOffsets);
       return new RepairPlan(job, plan.repairedJob(), plan.failures(), plan.claimsBySink());
     } catch (TopicException failure) {
       String message = String.valueOf(failure.getMessage());
@@ -94,7 +129,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       List<TaskReport> failures,
       List<Integer> movedSinks,
       long clusterId,
-      boolean takesOver)
+      boolean takesOver,
+      ResumeOffsets resumeOffsets)
       throws TopicException {
     ResultTopicTakeover takeover = new ResultTopicTakeover(access, topics, job, failures);
     Map<Integer, TopicClaim> claimsBySink = takeover.planClaims(takesOver);
@@ -110,6 +146,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
             job,
             clearRevertedTruncations(job, failures),
             topics.captureTopics(job.plan().source(), newTopicIds),
+            resumeOffsets,
             System.currentTimeMillis()));
   }
 
@@ -176,8 +213,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     JobTopology job = plan.job();
     List<GapReport> gaps = GapReport.describeGaps(job, plan.listNewGaps());
     if (!gaps.isEmpty() && !acceptsLoss) {
-      throw HttpException.ofConflict(
-          describeRefusal(job, plan.listNewGaps()) + describeExactAlternative(plan));
+      throw HttpException.ofConflict(describeRefusal(job, plan.listNewGaps()));
     }
     List<TaskRepair> tasks =
         plan.failures().stream()
@@ -193,22 +229,6 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
         .thenApply(
             repaired ->
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new RepairReport(tasks, gaps)));
-  }
-
-  /**
-   * A diagnosis describes the store as the failed epoch found it, not a backup that is there now.
-   */
-  private static String describeExactAlternative(RepairPlan plan) {
-    JobTopology job = plan.job();
-    return plan.failures().stream()
-        .filter(failure -> failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST)
-        .map(TaskReport::task)
-        .findFirst()
-        .map(
-            task ->
-                ". If a task's objects are intact again or you have a backup, do not accept it: put the objects under its storage_prefix, such as %s, and run `braid restart %s %s`"
-                    .formatted(job.getStoragePrefix(task), job.name(), job.getTaskName(task)))
-        .orElse("");
   }
 
   private static String describeRefusal(JobTopology job, List<AcceptedGap> gaps) {

@@ -48,6 +48,7 @@ final class JobSubmitter {
   }
 
   private final CoordinatorAccess access;
+  private final NodeClient client;
   private final TopicAdministrator topics;
   private final FunctionLibrary functions;
   private final Executor executor;
@@ -55,12 +56,14 @@ final class JobSubmitter {
 
   JobSubmitter(
       CoordinatorAccess access,
+      NodeClient client,
       TopicAdministrator topics,
       FunctionLibrary functions,
       Executor blockingExecutor) {
     this.functions = functions;
     this.topics = topics;
     this.access = access;
+    this.client = client;
     executor = blockingExecutor;
   }
 
@@ -222,6 +225,10 @@ final class JobSubmitter {
       for (JobStatus status : cluster.jobs()) {
         if (status.topology().id() == job.id()) {
           StoredJobChecks.checkAddedViewStart(status, request, startOffsets);
+          if (!StoredJobChecks.statesOwnStart(job, request)) {
+            JobStatus checked = new TruncationCheckWait(access, client, job).waitForChecks().join();
+            StoredJobChecks.checkAddedViewStart(checked, request, startOffsets);
+          }
         }
       }
     }

@@ -49,7 +49,7 @@ final class Routes {
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
   static final Route REPAIR_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/repair")
-          .withParameters("accept_loss", "take_over", INSTANCE);
+          .withParameters("accept_loss", "take_over", "resume_from", INSTANCE);
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
   static final Route DRAIN_WORKER =

@@ -70,9 +70,7 @@ final class StoredJobChecks {
   static void checkAddedViewStart(
       JobStatus status, SubmitRequest request, List<Long> startOffsets) {
     JobTopology job = status.topology();
-    long startMillis = request.plan().source().startMillis();
-    boolean isTime = startMillis != SourcePlan.EARLIEST && startMillis != SourcePlan.LATEST;
-    if (request.statesStart() && !(isTime && startMillis == job.plan().source().startMillis())) {
+    if (statesOwnStart(job, request)) {
       return;
     }
     if (job.repairs().gaps().stream()
@@ -81,11 +79,7 @@ final class StoredJobChecks {
     }
     Stream<TaskId> repairedSources =
         job.repairs().gaps().stream()
-            .filter(
-                gap ->
-                    gap.tasks().isEmpty()
-                        && (gap.cause() == Diagnosis.Kind.TRUNCATED
-                            || gap.cause() == Diagnosis.Kind.DIVERGED))
+            .filter(gap -> gap.tasks().isEmpty() && gap.isTruncation())
             .map(AcceptedGap::source);
     Optional<TaskId> truncatedSource =
         Stream.concat(repairedSources, status.truncatedSources().stream()).findFirst();
@@ -103,6 +97,12 @@ final class StoredJobChecks {
                 .formatted(jobOffset, startOffsets.get(partition) - 1, partition));
       }
     }
+  }
+
+  static boolean statesOwnStart(JobTopology job, SubmitRequest request) {
+    long startMillis = request.plan().source().startMillis();
+    boolean isTime = startMillis != SourcePlan.EARLIEST && startMillis != SourcePlan.LATEST;
+    return request.statesStart() && !(isTime && startMillis == job.plan().source().startMillis());
   }
 
   private static HttpException createPartialTotalsRefusal(JobTopology job, String loss) {

@@ -66,20 +66,6 @@ public final class ExactlyOnceChecker {
     }
   }
 
-  /** Checks that a tombstone removes only events that Kafka has lost. */
-  public void checkTombstone(int sink, KeyHistory key) {
-    if (key.getLostEvents().isEmpty()) {
-      throw new Violation(ExactlyOnceChecker.class, key + " has a tombstone, but no lost event");
-    }
-    DecodedRow row = lastResultRows.remove(new TopicKey(sink, key));
-    BitSet removedEvents = row == null ? new BitSet() : selectRetainedEvents(key, row);
-    if (!removedEvents.isEmpty()) {
-      throw new Violation(
-          ExactlyOnceChecker.class,
-          "a tombstone of " + key + " removes " + key.describeEvents(removedEvents));
-    }
-  }
-
   /** Returns the version of the key's last row in the topic of {@code sink}, or 0 without one. */
   public long getLastResultVersion(int sink, KeyHistory key) {
     DecodedRow row = lastResultRows.get(new TopicKey(sink, key));
@@ -156,7 +142,7 @@ public final class ExactlyOnceChecker {
           missing = findMissingEvents(forgottenRow, missing);
         } else if (forgottenRow != null && missing.isEmpty()) {
           // A late event need not be counted, but it must stay once a row has included it.
-          missing = findMissingEvents(lastRow, selectRetainedEvents(key, forgottenRow));
+          missing = findMissingEvents(lastRow, forgottenRow.events());
         }
         if (sinks.get(sink).view() == key.getView() && !missing.isEmpty()) {
           return "results" + sink + " of " + key + " lack " + key.describeEvents(missing);
@@ -170,12 +156,6 @@ public final class ExactlyOnceChecker {
       }
     }
     return null;
-  }
-
-  private static BitSet selectRetainedEvents(KeyHistory key, DecodedRow row) {
-    BitSet events = (BitSet) row.events().clone();
-    events.andNot(key.getLostEvents());
-    return events;
   }
 
   private static BitSet findMissingEvents(@Nullable DecodedRow row, BitSet expected) {

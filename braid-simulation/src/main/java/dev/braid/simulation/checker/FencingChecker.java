@@ -1,6 +1,8 @@
 package dev.braid.simulation.checker;
 
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
@@ -39,7 +41,14 @@ public final class FencingChecker {
         highestStartedEpochs.merge(storagePrefix, report.epoch(), Math::max);
         checkLeases();
       }
-      case HELD, STOPPED, FAILED -> activeEpochs.remove(epoch);
+      case HELD, STOPPED -> activeEpochs.remove(epoch);
+      case FAILED -> {
+        // A source that has lost input keeps serving and checkpointing, so it must be fenced (R14).
+        if (report.task().kind() != TaskKind.SOURCE
+            || !InputLoss.isInputLoss(report.task(), report.diagnosis())) {
+          activeEpochs.remove(epoch);
+        }
+      }
     }
   }
 

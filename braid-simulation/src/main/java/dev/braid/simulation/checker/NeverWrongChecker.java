@@ -27,7 +27,9 @@ public final class NeverWrongChecker {
   private final LongSupplier maxWallErrorMillis;
   private final Map<KeyHistory, Long> firstRowNanos = new HashMap<>();
   private final Set<KeyHistory> splitKeys = new HashSet<>();
-  private final Map<KeyHistory, String> prefixGaps = new LinkedHashMap<>();
+
+  /** By key and event index, the first row that omitted the event. A later skip may name it. */
+  private final Map<KeyHistory, Map<Integer, String>> prefixGaps = new LinkedHashMap<>();
 
   /**
    * Creates a checker.
@@ -64,11 +66,13 @@ public final class NeverWrongChecker {
    */
   public void checkPrefixes() {
     prefixGaps.forEach(
-        (key, description) -> {
-          if (!splitKeys.contains(key) && key.getLostEvents().isEmpty()) {
-            throw new Violation(NeverWrongChecker.class, description);
-          }
-        });
+        (key, descriptions) ->
+            descriptions.forEach(
+                (index, description) -> {
+                  if (!splitKeys.contains(key) && !key.getLostEvents().get(index)) {
+                    throw new Violation(NeverWrongChecker.class, description);
+                  }
+                }));
   }
 
   /** No read can tell any more whether {@code key} was split. */
@@ -103,6 +107,7 @@ public final class NeverWrongChecker {
         read.row()
             .findMissingEvents(
                 key.selectEvents(event -> event.getAcknowledgedNanos() < completeNanos));
+    missing.andNot(key.getLostEvents());
     if (!missing.isEmpty() || completeNanos > scheduler.getNanos()) {
       throw new Violation(
           NeverWrongChecker.class,
@@ -113,19 +118,25 @@ public final class NeverWrongChecker {
 
   private void recordPrefixGap(Observation observation) {
     KeyHistory key = observation.key();
-    if (splitKeys.contains(key) || prefixGaps.containsKey(key)) {
+    if (splitKeys.contains(key)) {
       return;
     }
     BitSet covered = observation.row().events();
-    BitSet partitionsWithGap = new BitSet();
-    for (int index = 0; index < covered.length(); index++) {
+    BitSet partitionsWithLaterEvent = new BitSet();
+    for (int index = covered.length() - 1; index >= 0; index--) {
       InputEvent event = key.getEvents().get(index);
-      if (covered.get(index) && partitionsWithGap.get(event.getPartition())) {
-        prefixGaps.put(key, observation + " covers " + event + ", but not every earlier offset");
-        return;
-      }
-      if (!covered.get(index) && key.isTimely(event)) {
-        partitionsWithGap.set(event.getPartition());
+      if (covered.get(index)) {
+        partitionsWithLaterEvent.set(event.getPartition());
+      } else if (key.isTimely(event) && partitionsWithLaterEvent.get(event.getPartition())) {
+        prefixGaps
+            .computeIfAbsent(key, absent -> new LinkedHashMap<>())
+            .computeIfAbsent(
+                index,
+                absent ->
+                    observation
+                        + " covers an event after "
+                        + event
+                        + ", but not every earlier offset");
       }
     }
   }

@@ -80,12 +80,14 @@ public final class PromiseCheckers {
       }
       return;
     }
-    if (!observation.key().getLostEvents().isEmpty()) {
-      return;
-    }
+
     neverWrong.checkObservation(observation);
     forwardOnly.checkObservation(observation);
     finalCheckpoint.recordObservation(observation);
+    if (!observation.key().getLostEvents().isEmpty()) {
+      // The checkers of delays would wait for the lost events.
+      return;
+    }
     if (isolation != null) {
       isolation.checkObservation(observation);
     }

@@ -19,8 +19,23 @@ public final class TaskFailureChecker {
   private final Set<String> destroyedObjects = new HashSet<>();
   private Predicate<TaskId> mayFail = task -> false;
   private boolean expectsRepairs;
+  private int refusalCount;
 
-  /** Declares that any task may fail, and must run again in the end. */
+  /** Declares that a repair was refused, because it could lower rows. */
+  public void recordRefusal() {
+    refusalCount++;
+  }
+
+  public void resetRefusalCount() {
+    refusalCount = 0;
+  }
+
+  /** Returns the number of consecutive repairs that were refused. */
+  public int getRefusalCount() {
+    return refusalCount;
+  }
+
+  /** Declares that any task may fail, and must run again unless its repair is refused. */
   public void expectRepairs() {
     expectsRepairs = true;
   }

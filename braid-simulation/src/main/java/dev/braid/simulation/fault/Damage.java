@@ -2,6 +2,7 @@ package dev.braid.simulation.fault;
 
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.SeededRandom;
@@ -55,7 +56,7 @@ public enum Damage {
       case MAKE_RECORDS_UNREADABLE ->
           log.makeUnreadable(
               offset, (int) Math.min(log.getEndOffset(), offset + 1L + random.nextInt(20)));
-      case TRUNCATE_PARTITION -> truncatePartition(simulation, partition, offset);
+      case TRUNCATE_PARTITION -> truncateWithEvidence(simulation, partition, offset);
       case RECREATE_INPUT_TOPIC -> {
         IntStream.range(0, logs.size()).forEach(index -> markLostEvents(simulation, index, 0));
         simulation.getKafka().recreateInputTopic();
@@ -98,6 +99,21 @@ public enum Damage {
       }
     }
     simulation.getFaults().restartTask(task, 0);
+  }
+
+  /**
+   * A loss of published records that no checkpoint covers leaves no evidence if all tasks crash. So
+   * this also removes a record that the source's checkpoints cover, or else nothing.
+   */
+  private static void truncateWithEvidence(Simulation simulation, int partition, int offset) {
+    long savedOffset =
+        simulation
+            .getMonitor()
+            .getMetric(TaskId.ofSource(partition), TaskMetric.CHECKPOINTED_OFFSET);
+    long lostOffset = Math.min(offset, savedOffset - 1);
+    if (lostOffset >= simulation.getKafka().getInputLogs().get(partition).getStartOffset()) {
+      truncatePartition(simulation, partition, (int) lostOffset);
+    }
   }
 
   private static void loseAnyState(Simulation simulation, SeededRandom random) {

@@ -15,6 +15,9 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
+import dev.braid.core.repair.RepairRefusedException;
+import dev.braid.core.repair.ResumeOffsets;
+import dev.braid.core.repair.TopicSnapshot;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.checker.ExpiryChecker;
@@ -23,6 +26,7 @@ import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /** An operator who runs {@code braid repair}, and tells the checkers what its gaps lose. */
 public record RepairOperator(Simulation simulation, SeededRandom random, boolean acceptsLoss) {
@@ -46,18 +50,32 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
     JobStatus status = coordinator.findJob(name);
     List<TaskReport> failures = coordinator.listFailures(name);
     if (status == null || failures.isEmpty()) {
+      simulation.getCheckers().getTaskFailure().resetRefusalCount();
       return;
     }
     JobTopology job = status.topology();
+    TopicSnapshot topics = simulation.getKafka().captureTopics(job, failures);
+    ResumeOffsets resumeOffsets =
+        topics.inputTopicId().equals(job.input().topicId())
+            ? ResumeOffsets.UNSTATED
+            : ResumeOffsets.EARLIEST;
     RepairPlan plan;
     try {
-      plan =
-          RepairPlanner.planRepair(
-              job, failures, simulation.getKafka().captureTopics(job, failures), 0);
+      plan = RepairPlanner.planRepair(job, failures, topics, resumeOffsets, 0);
+    } catch (RepairRefusedException refusal) {
+      if (!acceptsLoss) {
+        throw new Violation(
+            RepairOperator.class, "Kafka has every record, but " + refusal.getMessage());
+      }
+      recordEvent("repair refused: " + refusal.getMessage());
+      simulation.getContext().coverage().countPath("repair refused");
+      simulation.getCheckers().getTaskFailure().recordRefusal();
+      return;
     } catch (IllegalArgumentException refusal) {
       recordEvent("repair refused: " + refusal.getMessage());
       return;
     }
+    simulation.getCheckers().getTaskFailure().resetRefusalCount();
     plan.listNewGaps().forEach(gap -> acceptGap(plan.repairedJob(), gap));
     coordinator.repairJob(
         plan,
@@ -114,7 +132,9 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
             event -> {
               long offset = gaps.findJobOffset(event.getOffset());
               return event.getPartition() == partition
-                  && offset >= gap.fromOffset()
+                  && offset
+                      >= Math.max(
+                          gap.fromOffset(), Objects.requireNonNullElse(gap.headOffset(), 0L))
                   && offset < gap.toOffset();
             });
       }

@@ -124,6 +124,10 @@ public final class InputLog {
     unreadableOffsets.set(fromOffset, toOffset);
   }
 
+  public void makeAllReadable() {
+    unreadableOffsets.clear();
+  }
+
   /**
    * Makes the timestamps of every second range of offsets a second apart, which is too slow for a
    * key to be hot. Otherwise all are equal. Must be called before the first read.

@@ -63,7 +63,7 @@ public final class KeyHistory {
         .collect(Collectors.joining(", ", indexes.cardinality() + " events [", "]"));
   }
 
-  /** Declares that rows may lack the selected events, and may lose them at any time. */
+  /** Declares that the selected events need not be counted. Once published, they must stay. */
   public void markLostEvents(Predicate<InputEvent> filter) {
     lostEvents.or(selectEvents(filter));
   }

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,10 +90,14 @@ abstract class CountingJobFixture {
   }
 
   /** Asserts that the refusal, the repair and the status all name the {@code loss}. */
-  void acceptLoss(String loss) {
-    assertThat(braid.runCommand("repair", job).expectFailure()).contains(loss, "--accept-loss");
+  void acceptLoss(String loss, String... options) {
+    List<String> arguments = new ArrayList<>(List.of("repair", job));
+    arguments.addAll(List.of(options));
+    assertThat(braid.runCommand(arguments.toArray(String[]::new)).expectFailure())
+        .contains(loss, "--accept-loss");
     assertThat(client.getJob(job).path("accepted_gaps")).isEmpty();
-    assertThat(braid.runCommand("repair", job, "--accept-loss").expectSuccess()).contains(loss);
+    arguments.add("--accept-loss");
+    assertThat(braid.runCommand(arguments.toArray(String[]::new)).expectSuccess()).contains(loss);
     assertThat(braid.runCommand("status", job).expectSuccess()).contains("Accepted gaps", loss);
   }
 

@@ -62,9 +62,9 @@ class RepairIT extends CountingJobFixture {
     topics.deleteRecords(job, Map.of(0, 300_000L));
     corruptObjects(client.getPath(job, "v", "new").owner());
     waitForFailure("is readable");
-    acceptLoss("offsets 0 to 299999, including all that were counted");
-    sendKeys(List.of("new"));
-    waitForCount("new", 1);
+    assertThat(braid.runCommand("repair", job, "--accept-loss").expectFailure())
+        .contains("cannot continue without lowering", "--from " + job + " --accept-loss");
+    assertThat(client.getJob(job).path("accepted_gaps")).isEmpty();
   }
 
   @Test
@@ -75,13 +75,13 @@ class RepairIT extends CountingJobFixture {
     braid.runCommand("submit", job + ".sql");
     waitForFailure("Offsets 0 to 99", "--accept-loss");
 
-    acceptLoss("offsets 0 to 4095");
+    acceptLoss("offsets 0 to 99");
 
-    waitForCount("a", 10_000 - 4096);
+    waitForCount("a", 10_000 - 100);
     client.cancelJob(job, false);
     braid.runCommand("submit", job + ".sql").expectSuccess();
     sendKeys(List.of("a"));
-    waitForCount("a", 10_001 - 4096);
+    waitForCount("a", 10_001 - 100);
     assertVersionsIncrease();
     assertThat(braid.runCommand("repair", job).expectFailure()).contains("has no failed task");
   }
@@ -152,6 +152,27 @@ class RepairIT extends CountingJobFixture {
   }
 
   @Test
+  void viewIsNotAddedBeforeASourceHasCheckedItsPartition() throws Exception {
+    sendKeys(List.of("a", "a"));
+    long keptBytes = Files.size(findLog(job));
+    sendKeys(List.of("a", "a", "a"));
+    waitForCount("a", 5);
+    client.restartTask(job, "source-0", Duration.ofMinutes(5));
+    truncateLog(job, keptBytes);
+    Files.writeString(
+        braid.directory().resolve(job + ".sql"),
+        "CREATE MATERIALIZED VIEW added AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;",
+        StandardOpenOption.APPEND);
+
+    assertThat(braid.runCommand("submit", "--update", job + ".sql").expectFailure())
+        .contains("source-0 has not confirmed");
+    client.restartTask(job, "source-0", Duration.ZERO);
+    waitForFailure("truncated");
+    assertThat(braid.runCommand("submit", "--update", job + ".sql").expectFailure())
+        .contains("in a truncation");
+  }
+
+  @Test
   void recreatedInputTopicAddsToTheCounts() throws Exception {
     sendKeys(Collections.nCopies(5, "a"));
     Files.writeString(
@@ -168,10 +189,34 @@ class RepairIT extends CountingJobFixture {
     topics.createTopic(job, 1);
     sendKeys(Collections.nCopies(3, "a"));
 
-    acceptLoss("the records of the deleted topic");
+    acceptLoss("the records of the deleted topic", "--resume-from", "earliest");
 
     waitForCount("a", 8);
     waitForRead("added", "a", 8);
+    assertVersionsIncrease();
+  }
+
+  @Test
+  void mirroredInputTopicCountsNoRecordTwice() throws Exception {
+    sendKeys(Collections.nCopies(5, "a"));
+    waitForCount("a", 5);
+    topics.deleteTopic(job);
+    waitForFailure("was deleted", "--resume-from");
+    topics.createTopic(job, 1);
+    sendKeys(Collections.nCopies(7, "a"));
+    sendKeys(List.of("last"));
+
+    assertThat(braid.runCommand("repair", job, "--accept-loss").expectFailure())
+        .contains("would count twice", "--resume-from");
+    assertThat(
+            braid
+                .runCommand("repair", job, "--accept-loss", "--resume-from", "0=9")
+                .expectFailure())
+        .contains("from 0 to 8 for partition 0, but has 9");
+    acceptLoss("those before offset 5 of the new one", "--resume-from", "0=5");
+
+    waitForCount("last", 1);
+    waitForCount("a", 7);
     assertVersionsIncrease();
   }
 

@@ -1,0 +1,44 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
+import dev.braid.simulation.fault.RepairOperator;
+
+/** The ends of a schedule that loses input or state, with an operator who accepts every loss. */
+final class RepairOutcomes {
+  private RepairOutcomes() {}
+
+  /** Asserts that the job runs again, and has every event that no skip names. */
+  static void assertRepaired(ScriptedJob job) {
+    assertThat(tryRepair(job)).as("the job was repaired").isTrue();
+  }
+
+  /** Asserts that a task stays stopped with its cause, because every repair is refused. */
+  static void assertRefused(ScriptedJob job) {
+    assertThat(tryRepair(job)).as("the job was repaired").isFalse();
+    assertThat(job.simulation.getCheckers().getTaskFailure().getRefusalCount()).isPositive();
+    assertThat(job.simulation.getTopology().listTasks())
+        .anyMatch(task -> job.getState(task) == TaskState.FAILED);
+  }
+
+  /**
+   * Runs without reads until the sink has found a loss that no task remembers. Before that, an
+   * owner whose own changed rows show no loss has no evidence of it, and answers reads.
+   */
+  static void runUntilSinkFindsLoss(ScriptedJob job) {
+    var replies = job.holdPackets(MessageType.READ_REPLY, job.simulation.getTopology().listTasks());
+    job.simulation.runUntil("the sink fails", () -> job.getState(job.sink) == TaskState.FAILED);
+    job.simulation.runFor(SECOND);
+    replies.dropItems();
+  }
+
+  private static boolean tryRepair(ScriptedJob job) {
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(15 * SECOND);
+    job.faults.healCluster();
+    return job.simulation.runUntilConverged();
+  }
+}

@@ -1,0 +1,55 @@
+# Skips: lost input without lower rows
+
+## The problem
+
+Up to release 0.4.1, `braid repair --accept-loss` stored a gap for any failure. A task that had published events of the gap and then restarted lost
+them, so sinks had to write lower versions and tombstones, and had to decide which lower versions a gap explained. Seven known wrong answers came from
+that decision or from replays across gaps, and each fix added a case: open gaps, their leader epochs, searches for removed keys, resets of partial tasks.
+The simulation could not find them, because its checkers exempted every key with a lost event from P2 and P5.
+
+## The decision
+
+Under one job name no code lowers a row. A gap is stored only where every published event is in both checkpoints of its task (R14). Anything else is
+refused, and the operator starts a new job.
+
+| Option | Result |
+| --- | --- |
+| Keep lowering, and bound each gap's excuse by offsets | A sink sees versions, not offsets, so it cannot attribute a lower version to a gap. See [that bug](bugs/accepted-gap-hides-later-loss.md). |
+| The source drains first and reports its failure afterwards | One receiver that is down would hide the cause for as long. |
+| The source reports `failed` at once, and keeps serving (chosen) | No new task state or message. The diagnosis rises from `UNKNOWN` through `KNOWN` to `SAVED`. |
+| The coordinator reads all receivers' checkpoints | 40,000 reads for each repair. The source already gets every retained cursor (R3). |
+
+Receivers learn of the halt from the stored loss in the cluster state, and checkpoint twice at the minimum interval. Without that, a repair would wait
+for up to two minutes.
+
+## Where an exact head comes from
+
+Kafka's end offset is no head after a truncation, and after a deletion no receiver can reach it.
+
+1. The epoch had reached its first head, and had excluded an earlier truncation.
+2. The cluster state holds an earlier epoch's head. A successor reads up to it, reports that it publishes, and reads on only when the loss is cleared.
+   No replay task serves meanwhile.
+3. The predecessor's final checkpoint. The design first took this from the record of a complete stop, but resuming the job clears that record before the source
+   has looked at Kafka. An emit limit already has the needed rules (only a direct successor trusts it, and the cluster state releases it), so a final checkpoint
+   stores the limit `position + 1`, which no backlog produces. `position` itself would not work at offset 0, where it equals "nothing released". This
+   costs an idle source one more checkpoint in a stop, and an abandoned stop one checkpoint and one state write.
+4. Every receiver has passed its barrier. Its cursor then covers all that it has ever published, so the highest cursor is a head. This was not in
+   the first design. Without it, a second deletion just after a skip, or a poison record in a restarted source's backlog, would need a new job.
+
+A source that crashes under load leaves its receivers at different cursors. If Kafka then loses the records between them, a skip could be safe with one
+lowest cursor for each receiver. That would store a value for each pair of tasks, so it is refused.
+
+## What follows
+
+- Nothing at or after the head was ever routed, so a skip needs no margin for lost hot sets. It ends at the first record that Kafka has.
+- Leader epochs never fall within one log. A batch with a lower epoch than the one before it is from a log that was lost and has returned, and stops the source.
+  A truncation gap of an earlier release may not name the lost epochs. Until the source has read a record after such a gap, it takes only records of the current leader.
+  That can stop a source after a harmless election, but cannot count a record twice.
+- A mirror of a topic and a topic of new, equal events hold the same bytes, so no node can tell them apart. The operator states the offsets.
+- A sink's scan of a replaced topic began at an offset of the first topic, and took the versions in its first request for 0. A replacement is always empty, so all its records count.
+
+## Checks
+
+`specs/skip.pml` has 2.9 million states with 2 offsets, and each of its 8 mutations fails. With 3 offsets it has 51 million states, and passed once in 4 minutes.
+Random truncations in the simulation now always remove a record that the source's checkpoints cover. Others can leave
+[no evidence](bugs/input-truncation-lowers-versions.md) if all tasks crash, and the checkers no longer excuse that. Scripted schedules cover them.
