@@ -1,7 +1,6 @@
 package dev.braid.connectors.kafka;
 
 import static dev.braid.connectors.kafka.KafkaFixture.commitValues;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -74,10 +73,7 @@ class ClaimHolderIT extends SingleBrokerTestBase {
     fixture.administrator.fenceSinkProducers(job, 0);
 
     assertThat(readProducerEpoch(id)).isGreaterThan(epochAfterCopy);
-    expectFailure(
-        "A copy with an earlier id of a result topic does not fence the original's sinks",
-        "producer epoch",
-        () -> assertThat(epochAfterCopy).as("producer epoch").isGreaterThan(initialEpoch));
+    assertThat(epochAfterCopy).as("producer epoch").isGreaterThan(initialEpoch);
   }
 
   private static int readProducerEpoch(String id) throws Exception {

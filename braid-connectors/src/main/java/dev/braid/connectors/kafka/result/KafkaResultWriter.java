@@ -115,12 +115,23 @@ public final class KafkaResultWriter implements ResultWriter {
                 () -> checkTopic().thenCompose(ignored -> coordinator.findCoordinator())));
   }
 
-  /** Fences the task's producers in every cluster, without a claim. It writes nothing. */
+  /**
+   * Fences the task's producers in every cluster, without a claim, also if the topic was replaced.
+   * It writes nothing.
+   */
   public CompletableFuture<?> fenceProducers() {
     return client
         .thread()
         .submitOperation(
-            () -> checkTopic().thenCompose(ignored -> initializer.initializeProducer()));
+            () ->
+                checkTopic()
+                    .thenCompose(ignored -> initializer.initializeProducer())
+                    .thenAccept(ignored -> {})
+                    .exceptionallyCompose(
+                        failure ->
+                            Futures.unwrapFailure(failure) instanceof PermanentFailureException
+                                ? initializer.fenceExistingIds()
+                                : CompletableFuture.failedFuture(failure)));
   }
 
   @Override

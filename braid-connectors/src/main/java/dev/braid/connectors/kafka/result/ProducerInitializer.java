@@ -81,6 +81,25 @@ final class ProducerInitializer {
                                 .thenCompose(ignored -> raiseEpoch(producer, known))));
   }
 
+  /** Fences each registered id without a request about the topic, so it finds no stuck id. */
+  CompletableFuture<Void> fenceExistingIds() {
+    return CompletableFuture.allOf(
+        coordinators.stream().map(this::fenceIfRegistered).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<ProducerIdAndEpoch> fenceIfRegistered(
+      TransactionCoordinator coordinator) {
+    return repeatWhileOpen(
+        () ->
+            coordinator
+                .checkExistence()
+                .thenCompose(
+                    exists ->
+                        exists
+                            ? coordinator.initializeProducer(ProducerIdAndEpoch.NONE)
+                            : completedFuture(ProducerIdAndEpoch.NONE)));
+  }
+
   private CompletableFuture<Producer> initializeFirstUsableId(int index) {
     if (index == coordinators.size()) {
       throw new PermanentFailureException(
