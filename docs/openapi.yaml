@@ -549,7 +549,7 @@ components:
             properties:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
-                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, source_stalled, sink_stalled,
+                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
                   results_stalled]
               task: { type: [string, "null"] }
               task_count: { type: integer }

@@ -1,7 +1,5 @@
 # An input truncation without evidence lowered versions silently
 
-**This bug is partly fixed.**
-
 **Found by.** The developers (models). `reproductions/known/input-truncation` shows it.
 
 **How it showed.** The broker and all workers lost power, and Kafka lost half of the published events. All keys fell from version 100 to about
@@ -29,7 +27,7 @@ compared its snapshot (`LostInputBarrier`). While the cluster state holds a sink
 **Cost.** Such a recovery also waits for the sinks' first transactions. It takes up to 5 s longer if a receiver is down, and up to 10 s longer if a sink is.
 Without those limits, one failed task would keep a whole job unavailable after an ordinary restart of Braid and Kafka.
 
-## What remains
+## What those fixes left
 
 - Reads return the lower rows while the only task with evidence stays down beyond those limits.
 - The sink notices nothing if no replayed key is below its version in the topic, as when new events have replaced the lost ones.
@@ -37,5 +35,25 @@ Without those limits, one failed task would keep a whole job unavailable after a
 - A key that has only lost events keeps its higher row in the topic until its next event, unless a sink has found the loss.
 
 A complete fix needs a durable write before each publication, or a stop after every leader change during an outage, since a client cannot tell
-a clean election from an unclean one. `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` is the
-expected failure for the reads.
+a clean election from an unclean one.
+
+## Unclean elections
+
+Only the manual forbade them. A submission now refuses an input or result topic with `unclean.leader.election.enable=true`, and creates result topics without it.
+A stored job on such an input topic is `degraded`. Its restarted source waits for every cursor, and its owners for every sink, without a timeout.
+
+**Test.** `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` and `ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail`
+keep their schedules, now on a topic with that setting. `readsWaitForTheSinkWithoutATimeoutIfTheTopicPermitsUncleanElections` tests the sinks.
+
+**Cost.** On such a topic, if a source and all its owners restart after any election, one receiver or sink that is down keeps those owners unavailable.
+
+## Why the rest has no fix
+
+Kafka can still lose acknowledged records, when all in-sync replicas lose them or an operator forces an election. That breaks the first assumption of the promises.
+
+- **No evidence exists.** Every task that applied the lost records has failed, and no checkpoint or result row covers them. The store and Kafka then hold the same bytes as in a history in which
+  those records were never produced. Only a durable write before each publication would separate the two, and with it an outage of the store would stop all keys.
+- **The evidence is in a task that stays down.** Compare a clean election with one that has truncated the partition, while the same receiver is down. All running tasks get the same
+  responses in both. Waiting for that receiver in the second history means waiting in the first, where it delays keys that are not on its path (P3). Reading its checkpoint in its place would break P4.
+
+So the bounded waits stay for topics without unclean elections, and the source stops as soon as the evidence returns. `reproductions/known/input-truncation --no-evidence` shows the first case.

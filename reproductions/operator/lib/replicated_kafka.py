@@ -52,8 +52,15 @@ class Broker(Kafka):
             return stream.read(struct.unpack(">i", header)[0])[4:]
 
     def wait_until_leader(self, topic):
+        """Request unclean elections, which have no effect while the partition has a leader."""
         self.wait_until_ready()
-        wait_until(lambda: self.get_end_offset(topic, 0) >= 0, 60, f"{self.host} to lead {topic}")
+        body = struct.pack(">bi", 1, 1) + encode_string(topic) + struct.pack(">iii", 1, 0, 5000)
+
+        def try_election() -> bool:
+            self.send_request(43, 1, body)
+            return self.get_end_offset(topic, 0) >= 0
+
+        wait_until(try_election, 60, f"{self.host} to lead {topic}")
 
 
 class ReplicatedKafka:
@@ -69,8 +76,8 @@ class ReplicatedKafka:
             broker.wait_until_ready()
 
     def create_topic(self, topic, replica_ids):
-        """Create a topic with one partition that permits unclean elections."""
-        settings = {"unclean.leader.election.enable": "true", "min.insync.replicas": "1"}
+        """Create a topic with one partition, in which one replica can commit."""
+        settings = {"min.insync.replicas": "1"}
         body = struct.pack(">i", 1) + encode_string(topic)
         body += struct.pack(
             f">ihiii{len(replica_ids)}ii",

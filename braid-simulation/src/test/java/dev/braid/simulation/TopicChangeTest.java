@@ -2,12 +2,12 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.TaskFailureChecker;
@@ -130,7 +130,11 @@ class TopicChangeTest {
    */
   private static ScriptedJob truncateWithoutCheckpointsOf(
       Function<ScriptedJob, List<TaskId>> selector) {
-    ScriptedJob job = new ScriptedJob();
+    return truncateWithoutCheckpointsOf(new ScriptedJob(), selector);
+  }
+
+  private static ScriptedJob truncateWithoutCheckpointsOf(
+      ScriptedJob job, Function<ScriptedJob, List<TaskId>> selector) {
     List<TaskId> tasks = selector.apply(job);
     truncateWhileAllTasksAreHeld(job, tasks, 4);
     tasks.forEach(job::restartTasks);
@@ -153,16 +157,38 @@ class TopicChangeTest {
 
   @Test
   void ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords() {
+    ScriptedJob job = new ScriptedJob();
+    job.getInputLog().enableUncleanElection();
+
     // The checkers assert each read of the simulation's clients.
-    expectFailure(
-        "Rows can cover less after Kafka loses input while the tasks fail too",
-        "lacks 3 events",
-        () -> truncateWithoutCheckpointsOf(TopicChangeTest::listTasksOfKey));
+    truncateWithoutCheckpointsOf(job, TopicChangeTest::listTasksOfKey);
+
+    job.assertKeyStaysUnavailable(SECOND);
+    assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
+  }
+
+  @Test
+  void readsWaitForTheSinkWithoutATimeoutIfTheTopicPermitsUncleanElections() {
+    ScriptedJob job = new ScriptedJob();
+    job.getInputLog().enableUncleanElection();
+    job.produceKeyEvents(5);
+    job.readUntilKeyIsCurrent();
+    List<TaskId> tasks = job.simulation.getTopology().listTasks();
+    holdTasks(job, tasks, 40 * SECOND);
+    job.getInputLog().electLeader();
+
+    tasks.stream().filter(task -> task.kind() != TaskKind.SINK).forEach(job::restartTasks);
+
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
+    tasks.stream().filter(task -> task.kind() == TaskKind.SINK).forEach(job::restartTasks);
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
   }
 
   @Test
   void ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail() {
     ScriptedJob job = new ScriptedJob();
+    job.getInputLog().enableUncleanElection();
     var puts =
         Stream.of(SOURCE, job.owner).map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);
@@ -182,14 +208,10 @@ class TopicChangeTest {
     job.restartTasks(SOURCE, TaskId.ofSource(1), job.owner);
 
     // The checkers assert each read.
-    expectFailure(
-        "Rows can cover less after Kafka loses input while the tasks fail too",
-        "lacks 3 events",
-        () -> {
-          job.assertKeyStaysUnavailable(7 * SECOND);
-          holdTasks(job, job.partials, 40 * SECOND);
-          job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
-        });
+
+    job.assertKeyStaysUnavailable(7 * SECOND);
+    holdTasks(job, job.partials, 40 * SECOND);
+    job.assertKeyStaysUnavailable(EVIDENCE_TIMEOUTS_NANOS);
   }
 
   @Test

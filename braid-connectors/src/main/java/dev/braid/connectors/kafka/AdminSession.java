@@ -130,6 +130,15 @@ final class AdminSession implements TransactionalIds {
     return range == null ? 0 : range.maxVersionLevel();
   }
 
+  /** Refuses a topic in which an election may remove acknowledged records. */
+  void checkElectionSetting() throws TopicException {
+    if (describeSettings().permitsUncleanElection()) {
+      throw TopicException.ofRefusal(
+          "Topic '%s' has unclean.leader.election.enable=true, so Kafka can lose its acknowledged records. Expected unclean.leader.election.enable=false"
+              .formatted(topicName));
+    }
+  }
+
   /** Refuses a cluster whose controller Braid may not ask to confirm a partition's leader. */
   void checkClusterPermission() throws TopicException {
     DescribeClusterOptions options = new DescribeClusterOptions().includeAuthorizedOperations(true);
@@ -170,11 +179,14 @@ final class AdminSession implements TransactionalIds {
                   new NewTopic(topicName, Optional.of(partitionCount), Optional.empty())
                       .configs(settings)),
               new CreateTopicsOptions().timeoutMs(CREATION_TIMEOUT_MILLIS).validateOnly(true));
+      Config config = waitForResult(defaults.config(topicName));
       Replication replication =
-          Replication.ofTopic(
-              waitForResult(defaults.replicationFactor(topicName)),
-              waitForResult(defaults.config(topicName)));
-      createReplicatedTopic(partitionCount, replication.raiseTo(minimum), settings);
+          Replication.ofTopic(waitForResult(defaults.replicationFactor(topicName)), config);
+      Map<String, String> allSettings = new HashMap<>(settings);
+      if (TopicSettings.parseSettings(name -> config.get(name).value()).permitsUncleanElection()) {
+        allSettings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+      }
+      createReplicatedTopic(partitionCount, replication.raiseTo(minimum), allSettings);
     } catch (TopicException failure) {
       if (!(failure.getCause() instanceof TopicExistsException)) {
         throw failure;

@@ -139,6 +139,7 @@ public final class TopicAdministrator {
       TopicDescription topic = findInputTopic(session, source);
       checkBrokerSupport(source.bootstrapServers(), topic);
       session.checkClusterPermission();
+      session.checkElectionSetting();
       return new InputTopic(
           topic.topicId().toString(),
           StartOffsets.resolveOffsets(session, topic, source.startMillis()),
@@ -215,8 +216,7 @@ public final class TopicAdministrator {
                 describeReplication(source),
                 CleanupSettings.createDefaults(window));
       }
-      // The writer needs the settings, so a missing permission is reported here.
-      session.describeSettings();
+      session.checkElectionSetting();
 
       List<Long> endOffsets = session.listOffsets(topic, OffsetSpec.latest());
       int taskCount = Math.min(maxTaskCount, endOffsets.size());

@@ -191,8 +191,8 @@ public final class FakeBroker implements AutoCloseable {
     Map.of(
             "cleanup.policy",
             "delete",
-            "min.insync.replicas",
-            "1",
+            "unclean.leader.election.enable",
+            "false",
             "max.message.bytes",
             "1000000",
             "compression.type",

@@ -200,6 +200,15 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
   }
 
   @Test
+  void refusesATopicThatPermitsUncleanElections() throws Exception {
+    fixture.kafka.createTopic(topic, 1, Map.of("unclean.leader.election.enable", "true"));
+
+    assertRefusal(fixture.createSourcePlan(topic), "unclean.leader.election.enable=true", false);
+    assertThatThrownBy(() -> fixture.prepareResultTopic(topic, 1, 1))
+        .hasMessageContaining("unclean.leader.election.enable=true");
+  }
+
+  @Test
   void createsACompactedResultTopicAndKeepsAnExistingOne() throws Exception {
     ResultTopic created = fixture.prepareResultTopic(topic, 3, 2);
     fixture.produceValues(topic, List.of("row"));

@@ -37,7 +37,10 @@ final class LostInputBarrier {
     if (!isWaitingForSinks()) {
       return Clock.NEVER;
     }
-    deadlineNanos = Math.min(deadlineNanos, nowNanos + SINK_TIMEOUT_NANOS);
+    deadlineNanos =
+        deltas.mayFollowUncleanElection()
+            ? Clock.NEVER
+            : Math.min(deadlineNanos, nowNanos + SINK_TIMEOUT_NANOS);
     isComparisonOver =
         nowNanos >= deadlineNanos
             || Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed);

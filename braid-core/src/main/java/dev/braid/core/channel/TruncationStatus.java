@@ -10,5 +10,12 @@ public enum TruncationStatus {
   /** A task that has not recovered may have the only evidence of a truncation. */
   POSSIBLE,
   /** The source is still collecting or checking cursors, so its head ends no barrier. */
-  CHECKING
+  CHECKING,
+
+  /** Like {@link #POSSIBLE}, but the topic permits unclean elections, so no wait has a timeout. */
+  POSSIBLE_BY_UNCLEAN_ELECTION;
+
+  public boolean isPossible() {
+    return this == POSSIBLE || this == POSSIBLE_BY_UNCLEAN_ELECTION;
+  }
 }

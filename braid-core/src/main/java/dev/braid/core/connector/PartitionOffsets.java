@@ -11,6 +11,7 @@ package dev.braid.core.connector;
  * @param epochEndOffset the offset in Kafka at which the requested leader epoch has ended, or
  *     {@link Long#MAX_VALUE} if it is unknown or current
  * @param isPartitionCountCurrent false if only brokers that may have stale metadata have answered
+ * @param permitsUncleanElection whether a replica without all acknowledged records can be elected
  */
 public record PartitionOffsets(
     long startOffset,
@@ -19,7 +20,8 @@ public record PartitionOffsets(
     int partitionCount,
     int leaderEpoch,
     long epochEndOffset,
-    boolean isPartitionCountCurrent) {
+    boolean isPartitionCountCurrent,
+    boolean permitsUncleanElection) {
   public PartitionOffsets(
       long startOffset,
       long stableOffset,
@@ -27,7 +29,15 @@ public record PartitionOffsets(
       int partitionCount,
       int leaderEpoch,
       long epochEndOffset) {
-    this(startOffset, stableOffset, endOffset, partitionCount, leaderEpoch, epochEndOffset, true);
+    this(
+        startOffset,
+        stableOffset,
+        endOffset,
+        partitionCount,
+        leaderEpoch,
+        epochEndOffset,
+        true,
+        false);
   }
 
   /** Creates bounds that say nothing about leader epochs. */
@@ -43,7 +53,14 @@ public record PartitionOffsets(
 
   public PartitionOffsets withPartitionCount(int count, boolean isCurrent) {
     return new PartitionOffsets(
-        startOffset, stableOffset, endOffset, count, leaderEpoch, epochEndOffset, isCurrent);
+        startOffset,
+        stableOffset,
+        endOffset,
+        count,
+        leaderEpoch,
+        epochEndOffset,
+        isCurrent,
+        permitsUncleanElection);
   }
 
   public PartitionOffsets withEpochEndOffset(long offset) {
@@ -54,6 +71,19 @@ public record PartitionOffsets(
         partitionCount,
         leaderEpoch,
         offset,
-        isPartitionCountCurrent);
+        isPartitionCountCurrent,
+        permitsUncleanElection);
+  }
+
+  public PartitionOffsets withUncleanElection(boolean isPermitted) {
+    return new PartitionOffsets(
+        startOffset,
+        stableOffset,
+        endOffset,
+        partitionCount,
+        leaderEpoch,
+        epochEndOffset,
+        isPartitionCountCurrent,
+        isPermitted);
   }
 }

@@ -109,6 +109,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
   private boolean hasRecoveredAfterLeaderChange;
+  private boolean mayFollowUncleanElection;
 
   /**
    * Until then the task acknowledges nothing, since it may fall back behind its checkpoints (R11).
@@ -193,6 +194,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
   public boolean hasRecoveredAfterLeaderChange() {
     return hasRecoveredAfterLeaderChange;
+  }
+
+  /** Returns whether that head's topic permits unclean elections. */
+  public boolean mayFollowUncleanElection() {
+    return mayFollowUncleanElection;
   }
 
   public boolean hasPassedBarrier() {
@@ -486,8 +492,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       return;
     }
     long cursor = cursors.get(partition);
-    hasRecoveredAfterLeaderChange |=
-        progress.truncation() == TruncationStatus.POSSIBLE && isRecovering(partition);
+    if (progress.truncation().isPossible() && isRecovering(partition)) {
+      hasRecoveredAfterLeaderChange = true;
+      mayFollowUncleanElection |=
+          progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;
+    }
     boolean isTruncationExcluded = progress.truncation() == TruncationStatus.EXCLUDED;
     if (isTruncationExcluded || isRecovering(partition)) {
       uncheckedPartitions.set(partition, !isTruncationExcluded);

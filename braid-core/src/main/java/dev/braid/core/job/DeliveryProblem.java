@@ -35,6 +35,8 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     RESULT_TOPIC_DELETES_ROWS,
     /** A result partition has a {@link ResultLoss} that the operator has yet to accept. */
     EXPIRED_ROWS_LOST,
+    /** The input topic's settings let an election remove acknowledged records. */
+    UNCLEAN_ELECTION_ENABLED,
     /** A source has unread records and does not advance. */
     SOURCE_STALLED,
     /** A sink task does not confirm an owner's rows. */

@@ -31,12 +31,16 @@ final class InputHealth {
   /** When the source last advanced, or was at the partition's end. */
   private long progressNanos;
 
+  /** When the topic last forbade unclean elections, or the source started. */
+  private long cleanSettingNanos;
+
   InputHealth(TaskContext context, PartitionMonitor monitor, RecordReader reader) {
     this.context = context;
     this.monitor = monitor;
     this.reader = reader;
     this.offsetsNanos = context.getNanos();
     this.progressNanos = offsetsNanos;
+    this.cleanSettingNanos = offsetsNanos;
   }
 
   void recordOffsets(PartitionOffsets offsets, long position) {
@@ -46,6 +50,9 @@ final class InputHealth {
         || position >= offsets.endOffset()
         || !hasRecentOffsets(nowNanos)) {
       progressNanos = nowNanos;
+    }
+    if (!offsets.permitsUncleanElection()) {
+      cleanSettingNanos = nowNanos;
     }
     lastPosition = position;
     offsetsNanos = nowNanos;
@@ -63,6 +70,14 @@ final class InputHealth {
         .or(() -> describeStall(monitor.describeStall(nowNanos)))
         .or(() -> offsets != null && isPaused() ? describePause(offsets) : Optional.empty())
         .ifPresent(statistics.problems()::add);
+    if (offsets != null && offsets.permitsUncleanElection()) {
+      DeliveryProblem.createIfLasting(
+              Cause.UNCLEAN_ELECTION_ENABLED,
+              nowNanos - cleanSettingNanos,
+              "Input topic '%s' has unclean.leader.election.enable=true, so Kafka can lose published events. Set it to false"
+                  .formatted(context.getTopology().plan().source().topic()))
+          .ifPresent(statistics.problems()::add);
+    }
   }
 
   private boolean hasRecentOffsets(long nowNanos) {

@@ -53,7 +53,8 @@ public final class RepairedPartition implements InputPartition {
                         offsets.partitionCount(),
                         offsets.leaderEpoch(),
                         offsets.epochEndOffset(),
-                        offsets.isPartitionCountCurrent())),
+                        offsets.isPartitionCountCurrent(),
+                        offsets.permitsUncleanElection())),
             callback::handleFailure));
   }
 

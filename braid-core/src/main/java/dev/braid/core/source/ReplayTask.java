@@ -220,7 +220,7 @@ public final class ReplayTask implements Backfill.Listener {
       return;
     }
     long head = chooseHead(offsets);
-    evidence.recordHeadLeader(offsets.leaderEpoch());
+    evidence.recordHeadLeader(offsets);
     highestSeenOffset = Math.max(highestSeenOffset, head);
     DeltaSender sender =
         new DeltaSender(context, receivers, buffer, () -> describeProgress(head), 0, head);

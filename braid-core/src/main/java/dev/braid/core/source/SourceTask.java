@@ -633,7 +633,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = Math.min(offsets.stableOffset(), Math.min(inheritedLimit, storedHead));
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
-      evidence.recordHeadLeader(offsets.leaderEpoch());
+      evidence.recordHeadLeader(offsets);
       if (needsCurrentLeaderEpoch()) {
         leaderEpochs.requireEpoch(offsets.leaderEpoch());
       }

@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.TruncationStatus;
+import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -16,7 +17,10 @@ import java.util.function.LongPredicate;
  * cursors can cover records that the source's checkpoint does not. See journal/input-truncation.md.
  */
 final class TruncationEvidence {
-  /** Without this limit, one failed owner would keep all other owners from recovering. */
+  /**
+   * Without this limit, one failed owner would keep all other owners from recovering after a
+   * routine election. It does not apply to a topic that permits unclean elections.
+   */
   private static final long CURSOR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final TaskContext context;
@@ -32,6 +36,7 @@ final class TruncationEvidence {
 
   private TruncationCheck highestCursor = TruncationCheck.NONE;
   private long cursorDeadlineNanos = Clock.NEVER;
+  private boolean permitsUncleanElection;
   private int checkedLeaderEpoch;
   private TruncationStatus status;
 
@@ -69,10 +74,11 @@ final class TruncationEvidence {
     }
   }
 
-  /** Takes the epoch of the leader that has reported the head. */
-  void recordHeadLeader(int leaderEpoch) {
+  /** Takes the response from which the source has its head. */
+  void recordHeadLeader(PartitionOffsets offsets) {
+    permitsUncleanElection = offsets.permitsUncleanElection();
     cursorDeadlineNanos = context.getNanos() + CURSOR_TIMEOUT_NANOS;
-    if (leaderEpoch <= checkedLeaderEpoch) {
+    if (offsets.leaderEpoch() <= checkedLeaderEpoch) {
       status = TruncationStatus.EXCLUDED;
     }
   }
@@ -105,13 +111,16 @@ final class TruncationEvidence {
     boolean hasEnoughCursors =
         hasSurvivingOwner
             || containsAll(knownReceivers)
-            || context.getNanos() >= cursorDeadlineNanos;
+            || (!permitsUncleanElection && context.getNanos() >= cursorDeadlineNanos);
     if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor.offset())) {
       status = TruncationStatus.CHECKING;
     } else if (hasSurvivingOwner || containsAll(recoveredReceivers)) {
       status = TruncationStatus.EXCLUDED;
     } else {
-      status = TruncationStatus.POSSIBLE;
+      status =
+          permitsUncleanElection
+              ? TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION
+              : TruncationStatus.POSSIBLE;
     }
     return status != previous;
   }

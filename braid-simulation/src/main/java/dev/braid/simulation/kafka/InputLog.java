@@ -27,6 +27,7 @@ public final class InputLog {
   private final Set<Runnable> appendListeners = new LinkedHashSet<>();
   private final BitSet unreadableOffsets = new BitSet();
   private long startOffset;
+  private boolean permitsUncleanElection;
   private int leaderEpoch;
   private boolean hasSlowPhases;
 
@@ -86,6 +87,14 @@ public final class InputLog {
     long deletedCount = Math.max(0, Math.min(offset, getStableOffset()) - startOffset);
     startOffset += deletedCount;
     return deletedCount;
+  }
+
+  public void enableUncleanElection() {
+    permitsUncleanElection = true;
+  }
+
+  boolean permitsUncleanElection() {
+    return permitsUncleanElection;
   }
 
   /** Loses the acknowledged records from {@code offset} on, as an unclean leader election does. */

@@ -95,14 +95,15 @@ final class SimulatedInputPartition implements InputPartition {
   private PartitionOffsets getOffsets(int leaderEpoch) {
     kafka.checkInputTopic(topicId);
     return new PartitionOffsets(
-        log.getStartOffset(),
-        log.getStableOffset(),
-        log.getEndOffset(),
-        kafka.getInputLogs().size(),
-        log.getLeaderEpoch(),
-        leaderEpoch == RecordBatch.UNKNOWN_LEADER_EPOCH || leaderEpoch >= log.getLeaderEpoch()
-            ? Long.MAX_VALUE
-            : log.findEpochEnd(leaderEpoch));
+            log.getStartOffset(),
+            log.getStableOffset(),
+            log.getEndOffset(),
+            kafka.getInputLogs().size(),
+            log.getLeaderEpoch(),
+            leaderEpoch == RecordBatch.UNKNOWN_LEADER_EPOCH || leaderEpoch >= log.getLeaderEpoch()
+                ? Long.MAX_VALUE
+                : log.findEpochEnd(leaderEpoch))
+        .withUncleanElection(log.permitsUncleanElection());
   }
 
   private final class Reader implements RecordReader, Callback<RecordBatch> {

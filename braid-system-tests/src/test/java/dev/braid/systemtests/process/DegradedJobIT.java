@@ -104,20 +104,23 @@ class DegradedJobIT {
     }
   }
 
-  /** Both take half a minute to be noticed, so they share a test. */
+  /** These take up to half a minute to be noticed, so they share a test. */
   @Test
-  void blockedInputAndAResultTopicThatDeletesRowsAreNamed() throws Exception {
+  void blockedInputAndUnsafeTopicSettingsAreNamed() throws Exception {
     Topics topics = new Topics(CLUSTER.readManifest().kafka());
     topics.setTopicSetting(NAME + "-out", "cleanup.policy", "delete");
+    topics.setTopicSetting(NAME, "unclean.leader.election.enable", "true");
     try (KafkaProducer<String, String> producer = openTransaction(CLUSTER, NAME)) {
       waitForProblem("input_blocked", "open transaction");
       waitForProblem("result_topic_deletes_rows", "cleanup.policy=delete");
+      waitForProblem("unclean_election_enabled", "unclean.leader.election.enable=true");
 
       Polling.waitUntilAsserted(
           () -> assertThat(client.getJob(NAME).get("lag_offsets").asLong()).isPositive());
       producer.abortTransaction();
     } finally {
       topics.setTopicSetting(NAME + "-out", "cleanup.policy", "compact");
+      topics.setTopicSetting(NAME, "unclean.leader.election.enable", "false");
     }
   }
 

@@ -115,6 +115,6 @@ public final class KafkaInputPartition implements InputPartition {
       throw new PermanentFailureException(settings.describeCompaction(client.getTopic().name()));
     }
     hasDeliveredOffsets = true;
-    return offsets;
+    return offsets.withUncleanElection(settings.permitsUncleanElection());
   }
 }

@@ -5,18 +5,24 @@ import java.util.function.UnaryOperator;
 import org.apache.kafka.common.config.TopicConfig;
 
 /** The settings of a topic that the connector depends on. */
-public record TopicSettings(String cleanupPolicy, int maxBatchBytes, String compressionType) {
+public record TopicSettings(
+    String cleanupPolicy,
+    int maxBatchBytes,
+    String compressionType,
+    boolean permitsUncleanElection) {
   static final List<String> NAMES =
       List.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
-          TopicConfig.COMPRESSION_TYPE_CONFIG);
+          TopicConfig.COMPRESSION_TYPE_CONFIG,
+          TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG);
 
   public static TopicSettings parseSettings(UnaryOperator<String> valueOfName) {
     return new TopicSettings(
         valueOfName.apply(TopicConfig.CLEANUP_POLICY_CONFIG),
         Integer.parseInt(valueOfName.apply(TopicConfig.MAX_MESSAGE_BYTES_CONFIG)),
-        valueOfName.apply(TopicConfig.COMPRESSION_TYPE_CONFIG));
+        valueOfName.apply(TopicConfig.COMPRESSION_TYPE_CONFIG),
+        Boolean.parseBoolean(valueOfName.apply(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)));
   }
 
   public boolean isCompressedByBroker() {
