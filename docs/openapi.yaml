@@ -373,6 +373,22 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/cluster/fence:
+    post:
+      operationId: fenceCluster
+      summary: Declare that all replaced coordinators have ended
+      security: [{}, { adminToken: [] }]
+      responses:
+        "200":
+          description: The replacements that had not been admitted yet.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [admitted_coordinators]
+                properties: { admitted_coordinators: { type: array, items: { type: string } } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/workers/{worker}/drain:
     parameters: [{ name: worker, in: path, required: true, schema: { type: string } }]
     post:
@@ -549,7 +565,7 @@ components:
             properties:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
-                  lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
+                  takeover_blocked, lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
                   results_stalled]
               task: { type: [string, "null"] }
               task_count: { type: integer }

@@ -1,5 +1,7 @@
 # Replacing coordinators, up to all of them
 
+The first sections describe the timed takeover. It now needs [evidence](#a-timeout-is-no-proof).
+
 ## The problem
 
 R12 admits a replacement coordinator only once a majority of the old members knows of it. That
@@ -79,3 +81,40 @@ never heard, which hid the missing 3 s. It now starts a second process with the 
 
 `specs/takeover.pml` now checks the takeover. The delay used to start too early; see
 [model-checking.md](model-checking.md#the-takeover-the-hot-set-history-and-spilling).
+
+## A timeout is no proof
+
+Two tests of `ReplacedCoordinatorTest` showed the assumption failing: an old side that still reaches Kafka, and a worker that was paused during the takeover. In both, two epochs
+of a task held leases. Of the two conflicting requirements, the second now yields: a wholly replaced cluster comes back by itself only with evidence.
+
+| Evidence | Why it suffices |
+| --- | --- |
+| The predecessor's directory id | The id is in the locked file, so the predecessor has ended. The challenge and the delay remain, as protection against a copied directory. |
+| Acknowledgements | A worker that has named the new generation counts no earlier one. A revoked session for which no task waits needs none. |
+| A confirmed [stop record](stop-record.md) | A majority knows the outcome, and grants only while its reads of the store are timely. So after the delay each of them knows the new generation or grants nothing. |
+| `braid cluster fence` | The operator has checked. |
+
+The first and third are stored with the registration, as `hasTakeoverProof`. They count for each slot: such a slot is admitted by the delay, and the others then by the usual majority.
+
+These first ideas were wrong:
+
+- **Count the slots that present their ids, and then admit all.** A surviving coordinator presents its id too, but may be uninformed, and can form a majority with the one old process that still runs.
+- **Compare only with the stored id.** A waiting replacement that reboots presents the id that it stored itself. So a proof needs a predecessor that was admitted or had a proof.
+- **A restart with the same token needs no write.** If it has lost its directory, whoever got that directory could prove its end. It stores its new id before it grants, so it cannot restart on an empty disk during a store outage.
+- **Any stop record suffices.** A stop can be abandoned. Its tasks then stay at their final offsets, but still answer reads while the new side advances. Hence the refusal of grants, and the confirmation.
+- **Admit any replacement that all workers acknowledge.** On a copy of a store without sessions, the slots would be admitted one by one, and no takeover would suspend the claims.
+
+The model first failed with a stop record, because its replacements granted without the store. In the code they know the record too, and refuse. With that rule it verifies 2.4M states, and each of six removed rules fails.
+
+### The cost in availability
+
+| Event | Before | Now |
+| --- | --- | --- |
+| All processes crash and restart on their machines, even on empty disks | A restart | The same, with one more write for each empty disk |
+| All machines reboot with their disks, or a stopped cluster moves | A challenge, the delay and a lease: 6.9 s | The same |
+| Most coordinators lose their disks, and all workers survive | Admitted after 3 s | Admitted after a heartbeat |
+| Most coordinators lose their disks, and a worker is lost before it hears their replacements | 6.9 s | That worker's tasks wait for an operator. In `TakeoverTest` they run within 2 s of the command. |
+| A cluster starts on a copy of a running cluster's store | 6.9 s | All tasks wait for the command. |
+| The store fails while a stop's outcome is stored | Reads continued | No leases until the store returns |
+
+The times are sums of the configured periods. At 2,000 machines one is lost every few minutes, so the fourth row is likely whenever most coordinators' disks are lost.

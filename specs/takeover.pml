@@ -1,5 +1,5 @@
 /*
- * The timed takeover, which replaces R12's admission when a majority of the coordinators is
+ * The takeover, which replaces R12's admission when a majority of the coordinators is
  * replaced at once. Once a majority has confirmed a revocation, the worker has no lease.
  *
  * One worker and three slots. The first REPLACED_COUNT slots get a replacement, each at any time,
@@ -7,6 +7,13 @@
  * may pause for any time or lose the store. A tick is a third of the takeover delay. Late grants,
  * restarts and clock drift are left to leases.pml.
  *
+ * With PROOF, nothing is assumed of the old processes: they may never read the store again. The delay
+ * then admits only a replacement that has locked its predecessor's directory, or has registered under
+ * a confirmed stop record. Any other needs the worker's acknowledgement, or the operator's fence.
+ * A process that knows a stop's outcome grants only while its reads are timely, so after the delay it
+ * knows of the takeover or grants nothing. The sizes without PROOF check that step in detail.
+ *
+ * Without PROOF, a directory was copied or the state predates the ids, and the delay admits all.
  * The assumption, from the moment that a slot's takeover is stored: a read of its old process takes
  * at most a tick, unless a pause of over a tick interrupts it. SLOW_READS removes the assumption.
  *
@@ -18,6 +25,7 @@
  * CHECK REPLACED_COUNT=2 SHORT_DELAY DELAY_FROM_REGISTRATION TAKEOVER_OF_MINORITY COUNT_UNADMITTED_PEER
  * CHECK REPLACED_COUNT=2 CONFIRM_AT_ADMISSION GRANT_AFTER_PAUSE READ_FROM_BEFORE_PAUSE SLOW_READS
  * CHECK REPLACED_COUNT=2,RESUME=1 RESUME_BEFORE_TIMEOUT RESUME_WITHOUT_PEERS RESUME_WITH_ONE_PEER
+ * CHECK REPLACED_COUNT=2,PROOF=1 DELAY_WITHOUT_PROOF UNLOCKED_DIRECTORY UNCONFIRMED_STOP GRANT_AFTER_STOP ADMIT_WITHOUT_WORKER EARLY_FENCE
  */
 
 #define LEASE_TICKS 1
@@ -51,10 +59,41 @@ byte known[6], expiryTicks[6];
 #define NO_READ 0
 #define STALE_READ 1
 #define CURRENT_READ 2
-byte read[3], pollTicks[3], readTicks[3];
+byte readState[3], pollTicks[3], readTicks[3];
 bool isPaused[3], needsRead[3], isReadOutdated[3];
 #define isOldRunning(slot) (!(known[slot] & bit(slot)))
-#define isGranting(slot) (isOldRunning(slot) && !isPaused[slot] && !needsRead[slot])
+#define isGranting(slot) (isOldRunning(slot) && !isPaused[slot] && !needsRead[slot] && !isStopped(slot))
+
+/* With PROOF: the old processes that know a stop's outcome, and the time since the takeover. */
+byte stopSlots, proofSlots, takeoverTicks;
+#define isStopped(slot) ((stopSlots & bit(slot)) && hasMissedTakeover(slot))
+#ifdef GRANT_AFTER_STOP
+#define hasMissedTakeover(process) false
+#else
+#define hasMissedTakeover(process) (takeoverTicks == DELAY_TICKS && (takeoverSlots & ~known[process]))
+#endif
+#if defined(PROOF) && !defined(DELAY_WITHOUT_PROOF)
+#define hasProof(slot) (proofSlots & bit(slot))
+#else
+#define hasProof(slot) true
+#endif
+#ifdef UNLOCKED_DIRECTORY
+#define canLockDirectory(slot) true
+#else
+#define canLockDirectory(slot) (!isOldRunning(slot))
+#endif
+#ifdef UNCONFIRMED_STOP
+#define isStopConfirmed (stopSlots != 0)
+#else
+#define isStopConfirmed hasMajority(stopSlots)
+#endif
+#if defined(ADMIT_WITHOUT_WORKER)
+#define isAcknowledged(slot) true
+#elif defined(PROOF)
+#define isAcknowledged(slot) (informedSlots & bit(slot))
+#else
+#define isAcknowledged(slot) false
+#endif
 
 /* The paused time since the process last granted, and the time until its read has timed out. */
 byte pausedTicks[3], timeoutTicks[3];
@@ -101,7 +140,7 @@ inline endRead(seesReplacement) {
      isExempt[slot] = false
   :: else -> needsRead[slot] = needsRead[slot] && isReadOutdated[slot]
   fi;
-  read[slot] = NO_READ;
+  readState[slot] = NO_READ;
   isReadOutdated[slot] = false;
   readTicks[slot] = 0
 }
@@ -113,14 +152,17 @@ end:
        isGranting(slot) && !(known[slot] & REVOKED);
        grantLease(slot)
      }
-  :: d_step { !(stored & bit(slot)); known[slot] = stored }
+  :: d_step { !(stored & bit(slot)) && isOldRunning(slot); known[slot] = stored }
+#ifdef PROOF
+  :: d_step { slot < REPLACED_COUNT && isOldRunning(slot); endRead(true) } /* Crashes. */
+#else
   :: d_step { /* Starts a read that will show the replacement. */
-       (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && read[slot] == NO_READ;
-       read[slot] = CURRENT_READ;
+       (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && readState[slot] == NO_READ;
+       readState[slot] = CURRENT_READ;
        pollTicks[slot] = 0;
        readTicks[slot] = READ_TICKS
      }
-  :: d_step { read[slot] != NO_READ && !isPaused[slot]; endRead(read[slot] == CURRENT_READ) }
+  :: d_step { readState[slot] != NO_READ && !isPaused[slot]; endRead(readState[slot] == CURRENT_READ) }
   :: d_step { /* A pause that will be noticed. Without the assumption, no step is ever due. */
        (assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot];
        isPaused[slot] = true;
@@ -130,7 +172,7 @@ end:
        needsRead[slot] = true;
 #endif
 #ifndef READ_FROM_BEFORE_PAUSE
-       isReadOutdated[slot] = read[slot] != NO_READ;
+       isReadOutdated[slot] = readState[slot] != NO_READ;
 #endif
        pollTicks[slot] = 0;
        readTicks[slot] = 0
@@ -158,6 +200,7 @@ end:
        pausedTicks[slot] = 0
      }
 #endif
+#endif
   od
 }
 
@@ -176,13 +219,16 @@ end:
     (stored & (bit(slot) - 1)) == bit(slot) - 1;
     stored = stored | bit(slot);
     known[slot + 3] = stored;
+#ifdef PROOF
+    proofSlots = proofSlots | (canLockDirectory(slot) || isStopConfirmed -> bit(slot) : 0);
+#endif
     unadmittedSlots = unadmittedSlots | bit(slot);
     delayTicks[slot] = DELAY_TICKS;
     for (element : 0 .. 2) {
       if
       :: hasMajority(unadmittedSlots) && (unadmittedSlots & ~assumedSlots & bit(element)) ->
          assumedSlots = assumedSlots | bit(element);
-         read[element] = STALE_READ;
+         readState[element] = STALE_READ;
          pollTicks[element] = POLL_TICKS;
          readTicks[element] = READ_TICKS
       :: else
@@ -198,14 +244,15 @@ endLoop:
   do
   :: d_step { known[slot + 3] = stored }
   :: d_step {
-       !(known[slot + 3] & REVOKED);
+       !(known[slot + 3] & REVOKED) && !(stopSlots != 0 && hasMissedTakeover(slot + 3));
        informedSlots = informedSlots | (workerKnown & unadmittedSlots & bit(slot));
        grantLease(slot + 3)
      }
   :: d_step { /* Is admitted. */
        (unadmittedSlots & bit(slot)) &&
            ((isInformed((slot + 1) % 3) && isInformed((slot + 2) % 3)) ||
-            ((takeoverSlots & bit(slot)) && delayTicks[slot] == 0));
+            ((takeoverSlots & bit(slot)) &&
+             ((hasProof(slot) && delayTicks[slot] == 0) || isAcknowledged(slot))));
        unadmittedSlots = unadmittedSlots & ~bit(slot);
        informedSlots = informedSlots & ~bit(slot);
        known[slot + 3] = stored;
@@ -220,10 +267,21 @@ endLoop:
 /* No time passes while an old process has a poll or a read that is due. */
 #define isDue(slot) \
   ((assumedSlots & bit(slot)) && isOldRunning(slot) && !isPaused[slot] && !isExempt[slot] && \
-   (read[slot] != NO_READ -> readTicks[slot] : pollTicks[slot]) == 0)
+   (readState[slot] != NO_READ -> readTicks[slot] : pollTicks[slot]) == 0)
+
+#define isFenceTrue(slot) (!(unadmittedSlots & bit(slot)) || !isOldRunning(slot))
 
 init {
   atomic {
+#ifdef PROOF
+    if
+    :: stopSlots = 0
+    :: stopSlots = 1
+    :: stopSlots = 3
+    :: stopSlots = 5
+    :: stopSlots = 6
+    fi;
+#endif
     run OldProcess(0); run OldProcess(1); run OldProcess(2); run Replacement(0); run Replacement(1);
 #if REPLACED_COUNT == 3
     run Replacement(2)
@@ -232,8 +290,25 @@ init {
 end:
   do
   :: stored = stored | REVOKED
+#ifdef PROOF
+  :: d_step { /* The operator's fence. */
+#ifndef EARLY_FENCE
+       isFenceTrue(0) && isFenceTrue(1) && isFenceTrue(2) &&
+#endif
+       unadmittedSlots != 0;
+       for (element : 0 .. 2) {
+         expiryTicks[element + 3] = (unadmittedSlots & bit(element) -> LEASE_TICKS : expiryTicks[element + 3])
+       }
+       unadmittedSlots = 0;
+       informedSlots = 0
+     }
+#endif
   :: d_step { /* A tick. */
+#ifdef PROOF
+       takeoverTicks = takeoverTicks + (takeoverSlots != 0 && takeoverTicks < DELAY_TICKS);
+#else
        !isDue(0) && !isDue(1) && !isDue(2);
+#endif
        decrement(leaseTicks);
        for (element : 0 .. 2) {
          decrement(expiryTicks[element]);
@@ -254,6 +329,7 @@ end:
          fi
 #endif
        }
+       skip
      }
   :: assert(hasConfirmed(0) + hasConfirmed(1) + hasConfirmed(2) < 2 || leaseTicks == 0)
   od

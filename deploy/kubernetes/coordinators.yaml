@@ -38,6 +38,7 @@ spec:
             - secretRef: { name: braid-storage }
           env:
             - { name: BRAID_CONFIG, value: /etc/braid/braid.toml }
+            - { name: BRAID_DATA_DIRECTORY, value: /var/lib/braid }
             - { name: BRAID_ID, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: BRAID_ADVERTISE, value: "$(BRAID_ID).braid-nodes:7401" }
             - { name: BRAID_HTTP_ADVERTISE, value: "$(BRAID_ID).braid-nodes:7400" }
@@ -62,6 +63,7 @@ spec:
           volumeMounts:
             - { name: config, mountPath: /etc/braid, readOnly: true }
             - { name: secrets, mountPath: /etc/braid-secrets, readOnly: true }
+            - { name: data, mountPath: /var/lib/braid }
             - { name: cache, mountPath: /var/cache/braid }
             - { name: tmp, mountPath: /tmp }
       volumes:
@@ -69,6 +71,12 @@ spec:
         - { name: secrets, secret: { secretName: braid-secrets, defaultMode: 0440 } }
         - { name: cache, emptyDir: {} }
         - { name: tmp, emptyDir: {} }
+  # The volume has the id that proves the end of the pod's predecessor. See docs/coordination.md.
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 1Gi } }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -39,3 +39,18 @@ These requests were tried on MinIO 2025-01-20.
 
 The last would be atomic on that release. It was not built, because it lengthens the time in which a [silent coordinator locks the state](coordinator-lost-during-write.md),
 and every write would wait for itself on a server whose listing takes the lock.
+
+## Why the interval gives no wrong answer
+
+The write that returns was planned from the deleted version, and is its successor. The store ends as if nobody had deleted the object, so no job, epoch or fence is lost.
+Of two such writes, the second finds an object with another tag, and fails. `EmptyStoreTest.stateThatReturnsOnAServerThatIgnoresTheConditionIsTheNextVersion` has the schedule that was expected to fail.
+One case differs: a write that has already lost to a peer's arrives just after the deletion of that peer's version. The store has then lost an acknowledged write, as below.
+
+## A lost write
+
+Workers now answer a grant from an older state with their own version, and the coordinator writes nothing while that is later than its own. So a lost write is not repeated
+even if all coordinators restart (`EmptyStoreTest.restartedCoordinatorsDoNotRepeatALostWriteThatOnlyWorkersKnow`).
+
+No fix exists for the rest. In one history a write was never sent. In the other it was acknowledged and lost, and every node that learned of it has restarted or is not heard yet.
+The coordinator has the same objects and messages in both. It must recover the silent workers' tasks in the first, so it issues the same epochs in the second.
+A record on the coordinators' disks would move the assumption there, and they may lose their disks. `docs/promises.md` therefore assumes that the store keeps what it has acknowledged.

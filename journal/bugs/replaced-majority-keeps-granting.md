@@ -14,7 +14,7 @@ clusters of all running jobs for 2 s. That lease ends before a takeover's delay 
 
 **Cost:** If the store and Kafka are down together, reads are unavailable. Before, they returned the last rows. No task restarts.
 
-**What remains:** An old side that still reaches Kafka keeps its leases, and a test that is expected to fail shows that. It
+**What that left:** An old side that still reaches Kafka keeps its leases. It
 answers the claims' challenges, so the new side writes no result topic, but HTTP reads of the two sides can differ. A worker that
 was paused during the takeover can also hold a lease for the 2 s in which it notices Kafka's silence.
 
@@ -29,5 +29,10 @@ from the store and from its replacements, so it must stop. It can tell them apar
 
 A job without a sink needs no permission to write to Kafka. With that permission, the old side may still reach only brokers that are cut off with it, and that never get the write. It would have to treat
 every unconfirmed read as a takeover, and so stop all reads when one broker fails during a store outage. The new side would have to wait for every job's Kafka before it fences any worker.
-Each variant therefore gives up a promise that holds today, in exchange for an assumption that `docs/promises.md` states.
-`ReplacedCoordinatorTest.workerThatWasPausedDuringTheTakeoverGetsNoLeaseWithoutKafka` is expected to fail for that.
+Each variant therefore gives up a promise.
+
+## Second fix
+
+The new side waits instead: [a takeover needs evidence](../coordinator-replacement.md#a-timeout-is-no-proof). In `ReplacedCoordinatorTest`,
+`replacedMajorityThatIsCutOffFromTheStoreAloneBlocksTheRecovery` and `workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout` keep the two schedules that failed.
+The first fix stays, for a copied data directory.

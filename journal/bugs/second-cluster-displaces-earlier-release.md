@@ -34,3 +34,12 @@ The script with `--other-secret` is expected to fail.
 
 Without a common network, no fix is possible. An idle earlier release writes nothing to the store, so it looks like one that was stopped for an upgrade onto new machines.
 A failed TLS handshake at a stored address names no store either, so refusing on that would stop every trial on a copy with its own secret.
+
+## Why no check can close it
+
+Take two histories. In the first, an earlier release is stopped, and the upgrade starts on new machines. In the second, it runs without input, and the new machines cannot connect to it.
+No earlier release records its stop, locks anything in the store or writes while idle. So both histories leave the same objects, and every request of the new cluster gets the same answer.
+The first is the documented upgrade, which must proceed, so the second does too. Nor can the new cluster stop the old one: it takes a state in a later format for a store outage, and keeps granting.
+
+Demanding `braid cluster fence` in both histories would be safe, but it would stall every upgrade on new machines until an operator repeats what the upgrade's first step has done.
+So this is an assumption in `docs/promises.md`. It ends with the first upgrade, because a state with directory ids [needs evidence](../coordinator-replacement.md#a-timeout-is-no-proof).

@@ -352,6 +352,11 @@ log.initial.task.delay.ms=1000
         ):
             raise RuntimeError(f"nodes {nodes} were not ready within 90 s")
 
+    def fence_coordinators(self, node):
+        """Tell the cluster of node that the coordinators which it has replaced have ended."""
+        if not wait_until(lambda: self.call_node(node, "POST", "/v1/cluster/fence")[0] == 200, 30):
+            raise RuntimeError(f"{node} did not accept the fence within 30 s")
+
     def stop_nodes(self, nodes, signal_number=signal.SIGKILL):
         """Return the exit codes."""
         for node in nodes:

@@ -326,6 +326,9 @@ class Cluster:
             self.start_node(node, release)
         for node in self.coordinators + self.workers:
             wait_until(lambda: self.is_ready(node), 90, f"/readyz of {node}")
+        if release == "new":
+            # A cluster on a copy of a running cluster's store waits for this.
+            self.send_request("POST", "/v1/cluster/fence")
 
     def is_ready(self, node):
         return self.send_request("GET", "/readyz", node=node, timeout=2)[0] == 200

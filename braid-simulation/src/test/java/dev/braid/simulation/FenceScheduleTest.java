@@ -93,8 +93,8 @@ class FenceScheduleTest {
         Stream.of(machine, "coordinator-0", "coordinator-2").map(cluster::getProcess).toList());
     job.faults.pauseNode("coordinator-0", 35 * SECOND);
     job.faults.crashNode("coordinator-1", true);
-    cluster.replaceCoordinator("coordinator-0");
-    cluster.replaceCoordinator("coordinator-1");
+    cluster.replaceCoordinator("coordinator-0", /* keepsDirectoryId= */ true);
+    cluster.replaceCoordinator("coordinator-1", /* keepsDirectoryId= */ true);
 
     job.runWithLoad(34 * SECOND, SECOND);
     assertThat(job.getEpoch(job.owner)).isGreaterThan(1);

@@ -146,6 +146,12 @@ public final class BraidClient {
     return getJson("/v1/cluster");
   }
 
+  /** Declares that all replaced coordinators have ended, and returns the admitted replacements. */
+  public JsonNode fenceCluster() {
+    return transport.sendRequest(
+        new ApiRequest("POST", "/v1/cluster/fence", "", true, CHANGE_TIMEOUT));
+  }
+
   /** Starts to drain a worker unless it is draining, and returns its id and remaining tasks. */
   public JsonNode drainWorker(String worker) {
     return sendDrainRequest(worker, "");

@@ -13,8 +13,9 @@ import picocli.CommandLine.Spec;
 /** {@code braid cluster} and its subcommands. */
 @Command(
     name = "cluster",
-    description = "Starts and stops a cluster of processes on this machine.",
-    subcommands = ClusterUpCommand.class)
+    description =
+        "Starts and stops a cluster of processes on this machine, and fences replaced coordinators.",
+    subcommands = {ClusterUpCommand.class, FenceCommand.class})
 public final class ClusterCommand {
   @Spec private CommandSpec spec;
 

@@ -55,7 +55,8 @@ abstract class NodeCommand implements Callable<Integer> {
       names = "--data-directory",
       required = true,
       paramLabel = "PATH",
-      description = "For caches. It may be deleted while the node is stopped.")
+      description =
+          "For a worker's caches, which may be deleted while it is stopped, and for a coordinator's id, which should be kept.")
   private Path dataDirectory;
 
   @Option(

@@ -68,7 +68,10 @@ public sealed interface ControlMessage {
     }
   }
 
-  /** A coordinator answers a join request, or a heartbeat that it does not grant. */
+  /**
+   * A coordinator answers a join request, or a heartbeat that it does not grant. A worker answers a
+   * grant from an earlier state than its own.
+   */
   record VersionNotice(long stateVersion) implements ControlMessage {}
 
   /**

@@ -35,8 +35,10 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.placement.StopRecord;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.placement.TopicRetention;
 import dev.braid.core.placement.WorkerRegistration;
@@ -46,6 +48,7 @@ import dev.braid.state.object.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,7 @@ public final class Coordinator {
   private final StateReplica replica;
   private final StatePublisher publisher;
   private final PredecessorCheck predecessorCheck;
+  private final TakeoverCheck takeover;
   private final Membership membership;
   private final StateCopier stateCopier;
   private final GrantLog grants = new GrantLog();
@@ -98,8 +102,6 @@ public final class Coordinator {
   /**
    * Creates a coordinator, which starts with its first step.
    *
-   * @param identityToken must equal the token of the previous process with this node id only if
-   *     that process is certainly dead, as it is if this one holds the same lock on the same host
    * @param onFatalError gets the reason why this process must exit; it does nothing afterwards
    */
   public Coordinator(
@@ -108,7 +110,7 @@ public final class Coordinator {
       ObjectStore store,
       NodeInfo node,
       List<String> coordinatorAddresses,
-      String identityToken,
+      ProcessIdentity identity,
       Consumer<String> onFatalError) {
     JobDefinition.initializeCodec();
     this.environment = environment;
@@ -124,22 +126,24 @@ public final class Coordinator {
         new PredecessorCheck(
             environment,
             node,
-            identityToken,
+            identity.token(),
             coordinatorAddresses,
             replica,
             messenger,
             this::haltProcess);
     StatusClock statusClock = new StatusClock(environment);
     peers = new PeerTracker(clock, settings, statusClock);
-    stateCopier = new StateCopier(environment, statusClock, messenger, node, identityToken);
+    stateCopier = new StateCopier(environment, statusClock, messenger, node, identity);
+    takeover = new TakeoverCheck(clock, grants, peers);
     membership =
         new Membership(
             environment,
             node,
             coordinatorAddresses.size(),
-            identityToken,
+            identity,
             predecessorCheck,
             peers,
+            takeover,
             this::haltProcess);
     restoreBudget = new RestoreBudget(coordinatorSettings);
     detector = new FailureDetector(clock, settings);
@@ -264,6 +268,9 @@ public final class Coordinator {
       handleSessionEnd(ended);
     } else if (message instanceof JoinRequest request) {
       handleJoinRequest(sender, request.registration());
+    } else if (message instanceof VersionNotice notice
+        && detector.findSessionByAddress(sender) != null) {
+      replica.recordWorkerVersion(notice.stateVersion());
     } else if (message instanceof StateRequest request) {
       publisher.handleStateRequest(sender, request.knownVersion());
     } else if (message instanceof ControlMessage.LoadReport report) {
@@ -414,6 +421,14 @@ public final class Coordinator {
     addOperation(new DrainOperation(workerId, mayBegin, detector), callback);
   }
 
+  /**
+   * Takes the operator's statement that all replaced coordinators have ended. Completes with the
+   * ids of the coordinators that this has admitted.
+   */
+  public void fenceReplacedCoordinators(Callback<List<String>> callback) {
+    addOperation(new FenceOperation(), callback);
+  }
+
   /** Tells the peers that this process is about to exit. Call it again to learn their answer. */
   public RemainingMajority announceExit() {
     isExiting = true;
@@ -430,6 +445,11 @@ public final class Coordinator {
 
   public ClusterStatus getClusterStatus() {
     return statusView.describeCluster(getClusterState(), replica.isStoreReachable());
+  }
+
+  /** Returns the message for the operator, while tasks wait for a coordinator's admission. */
+  public Optional<String> describeTakeoverWait() {
+    return takeover.describeWait(getClusterState());
   }
 
   public HeartbeatStatistics collectHeartbeatStatistics() {
@@ -489,6 +509,12 @@ public final class Coordinator {
         && heartbeat.lease().knowsGenerationAbove(membership.getGenerations());
   }
 
+  /** A stop record admits a takeover, of which only the store would tell this process (R12). */
+  private boolean isStoppedWithoutStore() {
+    return !replica.isStoreReachable()
+        && getClusterState().listStopRecords().stream().anyMatch(StopRecord::hasOutcome);
+  }
+
   /** Grants from memory, so a slow or unreachable store costs no lease. */
   private void handleHeartbeat(String sender, Heartbeat heartbeat) {
     ClusterState state = getClusterState();
@@ -499,6 +525,7 @@ public final class Coordinator {
         !isGranting()
             || !state.isSessionActive(sessionId)
             || isCopyOutdated(heartbeat)
+            || isStoppedWithoutStore()
             || updatePartitionRefusal(heartbeat);
     detector.recordLeaseStatus(sessionId, !isRefused, heartbeat.lease().wasValid());
     if (isRefused) {
@@ -639,6 +666,7 @@ public final class Coordinator {
     }
     if (isTick && membership.isRegistered()) {
       shutdown.updateTimers(getClusterState());
+      takeover.maybeLogWait(getClusterState());
     }
     if (!replica.isStoreReachable()) {
       predecessorCheck.recordStoreOutage();
@@ -652,7 +680,7 @@ public final class Coordinator {
       membership.editDraft(draft);
     }
     if (isReady()) {
-      shutdown.editStopRecords(draft);
+      shutdown.editStopRecords(draft, membership.getSlot());
     }
     if (!draft.isEmpty()) {
       messenger.broadcastMessage(listPeerAddresses(), new ControlMessage.WriteNotice());
@@ -742,6 +770,7 @@ public final class Coordinator {
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);
       preloads.handleChange(change);
+      takeover.handleChange(change);
       grants.handleState(current);
       deletionChecks.handleState(current);
       restoreBudget.handleState(current);

@@ -32,6 +32,10 @@ final class GrantLog {
     informedNanos.putIfAbsent(sessionId, now);
   }
 
+  boolean isInformed(int sessionId) {
+    return informedNanos.containsKey(sessionId);
+  }
+
   /**
    * Records the sessions that were stored after this process's registration. A predecessor cannot
    * learn of them without learning that it was replaced.

@@ -2,12 +2,12 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
-import dev.braid.core.control.ControlMessage;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.CoordinatorRecord.Admission;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TopicClaim;
 import java.util.ArrayList;
@@ -29,10 +29,11 @@ final class Membership {
   private final ControlEnvironment environment;
   private final NodeInfo node;
   private final int coordinatorCount;
-  private final String identityToken;
+  private final ProcessIdentity identity;
   private final Consumer<String> onFatalError;
   private final PredecessorCheck predecessorCheck;
   private final PeerTracker peers;
+  private final TakeoverCheck takeover;
 
   private int slot = -1;
   private int generation;
@@ -45,9 +46,10 @@ final class Membership {
       ControlEnvironment environment,
       NodeInfo node,
       int coordinatorCount,
-      String identityToken,
+      ProcessIdentity identity,
       PredecessorCheck predecessorCheck,
       PeerTracker peers,
+      TakeoverCheck takeover,
       Consumer<String> onFatalError) {
     if (coordinatorCount != 1 && coordinatorCount != 3 && coordinatorCount != 5) {
       throw new IllegalArgumentException(
@@ -56,10 +58,11 @@ final class Membership {
     this.environment = environment;
     this.node = node;
     this.coordinatorCount = coordinatorCount;
-    this.identityToken = identityToken;
+    this.identity = identity;
     this.onFatalError = onFatalError;
     this.predecessorCheck = predecessorCheck;
     this.peers = peers;
+    this.takeover = takeover;
   }
 
   boolean isRegistered() {
@@ -126,6 +129,11 @@ final class Membership {
     } else if (admissionNanos == Clock.NEVER && isAdmissionDue(draft.getState())) {
       records.set(slot, records.get(slot).withAdmission(Admission.ADMITTED));
       draft.setCoordinators(records);
+    } else if (!records.get(slot).identity().hasDirectoryId()
+        && peers.hasMajorityStatus(draft.getState())) {
+      // An earlier write would make the state unreadable for a majority of the earlier release.
+      records.set(slot, records.get(slot).withProcess(node, identity));
+      draft.setCoordinators(records);
     }
   }
 
@@ -142,7 +150,7 @@ final class Membership {
       return;
     }
     CoordinatorRecord own = records.get(index);
-    if (own.identityToken().equals(identityToken) && own.node().equals(node)) {
+    if (own.isHeldBy(node, identity)) {
       slot = index;
       generation = own.generation();
       registrationVersion = state.getVersion();
@@ -173,9 +181,9 @@ final class Membership {
       return;
     }
     if (index == records.size()) {
-      records.add(new CoordinatorRecord(node, identityToken, 0, Admission.ADMITTED));
+      records.add(new CoordinatorRecord(node, identity, 0, Admission.ADMITTED, false));
     } else {
-      records.set(index, createSuccessor(records.get(index)));
+      records.set(index, createSuccessor(records.get(index), state));
     }
     long unadmittedCount = records.stream().filter(other -> !other.isAdmitted()).count();
     if (unadmittedCount > coordinatorCount / 2) {
@@ -187,7 +195,7 @@ final class Membership {
   }
 
   /** A cluster on a copy of the store also starts with a takeover, so each claim is verified. */
-  private static void suspendClaims(StateDraft draft) {
+  static void suspendClaims(StateDraft draft) {
     for (JobState job : draft.getState().getJobs()) {
       for (int sinkIndex = 0; sinkIndex < job.getTopology().results().size(); sinkIndex++) {
         TopicClaim claim = job.getDefinition().getClaim(sinkIndex);
@@ -198,31 +206,35 @@ final class Membership {
     }
   }
 
-  private CoordinatorRecord createSuccessor(CoordinatorRecord previous) {
-    return previous.identityToken().equals(identityToken)
-        ? new CoordinatorRecord(node, identityToken, previous.generation(), previous.admission())
-        : new CoordinatorRecord(node, identityToken, previous.generation() + 1, Admission.PENDING);
+  private CoordinatorRecord createSuccessor(CoordinatorRecord previous, ClusterState state) {
+    if (previous.identity().token().equals(identity.token())) {
+      return previous.withProcess(node, identity);
+    }
+    return new CoordinatorRecord(
+        node,
+        identity,
+        previous.generation() + 1,
+        Admission.PENDING,
+        TakeoverCheck.hasProof(previous, identity, state));
   }
 
   /**
    * A majority that includes the predecessor also includes an informed coordinator, whose grant
-   * tells the worker not to count the predecessor. An unused slot reads the store before it grants.
+   * tells the worker not to count the predecessor.
    */
   private boolean isAdmissionDue(ClusterState state) {
-    List<CoordinatorRecord> records = state.getCoordinators();
-    int informedCount = coordinatorCount - records.size();
-    for (ControlMessage.PeerStatus status : peers.listValidStatuses(slot)) {
-      CoordinatorRecord other = records.get(status.slot());
-      if (other.isAdmitted()
-          && status.generation() == other.generation()
-          && status.stateVersion() >= registrationVersion) {
-        informedCount++;
-      }
+    int informedCount = peers.countInformedSlots(registrationVersion, slot, state);
+    return informedCount >= state.getMajorityCount() || isTakeoverDue(state);
+  }
+
+  private boolean isTakeoverDue(ClusterState state) {
+    CoordinatorRecord own = state.getCoordinators().get(slot);
+    if (own.admission() != Admission.TAKEOVER) {
+      return false;
     }
     long waitedNanos = environment.clock().getNanos() - takeoverNanos;
-    return informedCount >= state.getMajorityCount()
-        || (records.get(slot).admission() == Admission.TAKEOVER
-            && waitedNanos >= environment.settings().takeoverDelayNanos());
+    return (own.hasTakeoverProof() && waitedNanos >= environment.settings().takeoverDelayNanos())
+        || takeover.isAcknowledgedByWorkers(state);
   }
 
   /** Returns the index of this node's id, or the size of {@code records} if it is missing. */

@@ -106,6 +106,24 @@ final class PeerTracker {
         >= state.getMajorityCount();
   }
 
+  /**
+   * Counts the slots in which every process that can extend a lease knows {@code stateVersion}. An
+   * unused slot reads the store before it grants.
+   */
+  int countInformedSlots(long stateVersion, int ownSlot, ClusterState state) {
+    List<CoordinatorRecord> records = state.getCoordinators();
+    int informedCount = state.getHeader().coordinatorCount() - records.size();
+    for (PeerStatus status : listValidStatuses(ownSlot)) {
+      CoordinatorRecord other = records.get(status.slot());
+      if (other.isAdmitted()
+          && status.generation() == other.generation()
+          && status.stateVersion() >= stateVersion) {
+        informedCount++;
+      }
+    }
+    return informedCount;
+  }
+
   /** Returns whether a recent status of {@code slot} has arrived without a relay. */
   boolean isReachable(int slot) {
     Peer peer = directPeers.get(slot);

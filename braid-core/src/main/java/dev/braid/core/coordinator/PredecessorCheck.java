@@ -144,7 +144,7 @@ final class PredecessorCheck {
     CoordinatorRecord holder = records.get(ownSlot);
     boolean hasTakenOverAddress =
         isReachedByCluster && holder.node().address().equals(node.address());
-    return hasTakenOverAddress || holder.identityToken().equals(identityToken)
+    return hasTakenOverAddress || holder.identity().token().equals(identityToken)
         ? List.of()
         : List.of(ownSlot);
   }

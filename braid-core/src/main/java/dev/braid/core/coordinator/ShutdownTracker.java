@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class ShutdownTracker {
   private static final Logger LOG = LoggerFactory.getLogger(ShutdownTracker.class);
   private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** An evaluation visits every task. */
   private static final long EVALUATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -50,6 +51,7 @@ final class ShutdownTracker {
   private long ownRequestVersion;
 
   private long readAfterOwnRequest;
+  private long confirmationDeadlineNanos = Clock.NEVER;
 
   ShutdownTracker(
       Clock clock,
@@ -71,6 +73,7 @@ final class ShutdownTracker {
   StopOutcome prepareShutdown(ClusterState state) {
     if (!hasOwnRequest()) {
       ownRequestVersion = state.getVersion();
+      confirmationDeadlineNanos = Clock.NEVER;
       readAfterOwnRequest = replica.requestRead();
       listEarlierStops(state).forEach(deletionChecks::discardCheck);
     }
@@ -85,6 +88,9 @@ final class ShutdownTracker {
               .orElse(StopOutcome.COMPLETE);
     }
     if (outcome != StopOutcome.PENDING) {
+      if (pollConfirmationWait(state)) {
+        return StopOutcome.PENDING;
+      }
       state.getJobs().forEach(ShutdownTracker::logOutcome);
     } else if (timeouts.isOutcomeOverdue()) {
       LOG.warn(
@@ -140,12 +146,13 @@ final class ShutdownTracker {
   }
 
   /** A coordinator without a majority may be cut off, so it neither stops nor continues a job. */
-  void editStopRecords(StateDraft draft) {
+  void editStopRecords(StateDraft draft, int ownSlot) {
     ClusterState state = draft.getState();
     if (clock.getNanos() < nextEvaluationNanos || !peers.hasMajorityStatus(state)) {
       return;
     }
     nextEvaluationNanos = clock.getNanos() + EVALUATION_INTERVAL_NANOS;
+    confirmOutcomes(draft, state, ownSlot);
     if (isActive()) {
       addOutcomes(draft, state);
       state.getJobs().stream()
@@ -154,6 +161,26 @@ final class ShutdownTracker {
     } else if (clock.getNanos() >= removalNanos && canJobsContinue(state)) {
       listJobsWithRecord(state).forEach(job -> draft.putStop(job, null));
     }
+  }
+
+  private void confirmOutcomes(StateDraft draft, ClusterState state, int ownSlot) {
+    for (JobState job : listJobsWithRecord(state)) {
+      StopRecord stop = getRecord(job);
+      if (stop.hasOutcome()
+          && !stop.isConfirmed()
+          && peers.countInformedSlots(stop.outcomeVersion(), ownSlot, state)
+              >= state.getMajorityCount()) {
+        draft.putStop(job, stop.confirmOutcome());
+      }
+    }
+  }
+
+  /** Without the confirmation, a start on new data directories would need an operator. */
+  private boolean pollConfirmationWait(ClusterState state) {
+    confirmationDeadlineNanos =
+        Math.min(confirmationDeadlineNanos, clock.getNanos() + CONFIRMATION_TIMEOUT_NANOS);
+    return clock.getNanos() < confirmationDeadlineNanos
+        && !state.listStopRecords().stream().allMatch(StopRecord::isConfirmed);
   }
 
   /** Adds the outcomes of all stopping jobs, once waiting can improve none of them. */

@@ -7,6 +7,7 @@ import dev.braid.core.control.ControlMessage.StateCopyRequest;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateChange;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class StateCopier {
   private final StatusClock statusClock;
   private final Messenger messenger;
   private final NodeInfo node;
-  private final String identityToken;
+  private final ProcessIdentity identity;
   private final long firstRequestNanos;
   private final Map<String, Long> nextRequestNanosByAddress = new HashMap<>();
   private final Map<String, StateCopy> copiesByAddress = new HashMap<>();
@@ -40,12 +41,12 @@ final class StateCopier {
       StatusClock statusClock,
       Messenger messenger,
       NodeInfo node,
-      String identityToken) {
+      ProcessIdentity identity) {
     clock = environment.clock();
     this.statusClock = statusClock;
     this.messenger = messenger;
     this.node = node;
-    this.identityToken = identityToken;
+    this.identity = identity;
     firstRequestNanos =
         clock.getNanos()
             + environment.settings().getStatusLifetimeNanos() / 100 * (100 + DRIFT_MARGIN_PERCENT);
@@ -94,7 +95,7 @@ final class StateCopier {
   }
 
   private boolean isOwnRecord(CoordinatorRecord record) {
-    return record.identityToken().equals(identityToken) && record.node().equals(node);
+    return record.isHeldBy(node, identity);
   }
 
   private static List<Integer> listGenerations(StateChange snapshot) {

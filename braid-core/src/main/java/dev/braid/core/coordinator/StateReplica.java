@@ -60,6 +60,11 @@ final class StateReplica {
   private long nextPollNanos;
   private long nextWriteNanos;
 
+  /** The highest version that a worker has recently reported. */
+  private long workerVersion;
+
+  private long workerVersionExpiryNanos = Long.MIN_VALUE;
+
   StateReplica(ObjectStore store, Clock clock, ControlSettings settings, Listener listener) {
     this.store = store;
     this.clock = clock;
@@ -102,7 +107,20 @@ final class StateReplica {
   boolean canWrite() {
     return writeStartNanos == Clock.NEVER
         && hasRead(readBeforeWrite)
-        && clock.getNanos() >= nextWriteNanos;
+        && clock.getNanos() >= nextWriteNanos
+        && !isBehindWorker();
+  }
+
+  /** If the store has lost a version that a worker knows, a write would issue its epochs again. */
+  void recordWorkerVersion(long version) {
+    if (version >= workerVersion || !isBehindWorker()) {
+      workerVersion = version;
+      workerVersionExpiryNanos = clock.getNanos() + settings.leaseNanos();
+    }
+  }
+
+  private boolean isBehindWorker() {
+    return workerVersion > state.getVersion() && clock.getNanos() < workerVersionExpiryNanos;
   }
 
   /** Takes the peers' state, which does not change and is not written until a read succeeds. */

@@ -29,6 +29,8 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     SINK_BLOCKED,
     /** The object store does not answer, or does not take checkpoints. */
     STORE_STALLED,
+    /** Tasks wait for evidence that replaced coordinators grant no leases. */
+    TAKEOVER_BLOCKED,
     /** A worker gets no lease from a majority of the coordinators, so it publishes nothing. */
     LEASE_LAPSED,
     /** A result topic's cleanup settings let Kafka delete current rows. */

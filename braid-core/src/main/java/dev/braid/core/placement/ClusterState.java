@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of everything that the coordinators store. Immutable, and safe on any thread. */
@@ -101,6 +102,12 @@ public final class ClusterState {
   /** Returns all jobs in ascending order of id, whatever their phase. */
   public Collection<JobState> getJobs() {
     return Collections.unmodifiableCollection(jobs.values());
+  }
+
+  public List<StopRecord> listStopRecords() {
+    return jobs.values().stream()
+        .flatMap(job -> Stream.ofNullable(job.getDefinition().stop()))
+        .toList();
   }
 
   public List<JobPlacement> listRunningJobs() {

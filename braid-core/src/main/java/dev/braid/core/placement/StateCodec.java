@@ -111,9 +111,11 @@ public final class StateCodec {
 
   private static void writeCoordinator(ByteWriter writer, CoordinatorRecord coordinator) {
     writeNode(writer, coordinator.node());
-    writer.writeString(coordinator.identityToken());
+    writer.writeString(coordinator.identity().token());
+    writer.writeString(coordinator.identity().directoryId());
     writer.writeVarLong(coordinator.generation());
     FieldCodec.writeEnum(writer, coordinator.admission());
+    writer.writeBoolean(coordinator.hasTakeoverProof());
     writer.writeBoolean(coordinator.isChallenged());
     writer.writeVarLong(coordinator.answerCount());
   }
@@ -121,9 +123,10 @@ public final class StateCodec {
   private static CoordinatorRecord readCoordinator(ByteReader reader, int formatVersion) {
     return new CoordinatorRecord(
         readNode(reader),
-        reader.readString(),
+        new ProcessIdentity(reader.readString(), formatVersion >= 7 ? reader.readString() : ""),
         reader.readVarInt(),
         FieldCodec.readEnum(reader, CoordinatorRecord.Admission.class),
+        formatVersion < 7 || reader.readBoolean(),
         formatVersion >= 3 && reader.readBoolean(),
         formatVersion >= 3 ? reader.readVarInt() : 0);
   }

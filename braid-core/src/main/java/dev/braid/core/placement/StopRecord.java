@@ -32,4 +32,8 @@ public record StopRecord(
   public StopRecord confirmOutcome() {
     return new StopRecord(requestId, outcome, outcomeVersion, finalOffsets, true);
   }
+
+  public boolean hasOutcome() {
+    return outcome != StopOutcome.PENDING;
+  }
 }

@@ -289,6 +289,9 @@ public final class WorkerAgent {
     if (grant.receivedReportSequence() < heartbeat.reportSequence()) {
       messenger.sendMessage(sender, current.tasks().collectReports(grant.receivedReportSequence()));
     }
+    if (grant.stateVersion() < state.getVersion()) {
+      messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
+    }
     maybeRequestState(sender, grant.stateVersion());
   }
 

@@ -29,6 +29,7 @@ import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
@@ -52,7 +53,13 @@ class MessageCodecTest {
             4,
             5,
             new ClusterHeader(-3, 3, 9, 2, 7),
-            List.of(new CoordinatorRecord(node, "token", 2, CoordinatorRecord.Admission.PENDING)),
+            List.of(
+                new CoordinatorRecord(
+                    node,
+                    new ProcessIdentity("token", "directory"),
+                    2,
+                    CoordinatorRecord.Admission.PENDING,
+                    true)),
             List.of(new WorkerSession(9, registration, true, WorkerSession.Mode.DRAINING)),
             List.of(6),
             List.of(JobDefinition.of(topology, JobDefinition.Phase.CANCELLED)),

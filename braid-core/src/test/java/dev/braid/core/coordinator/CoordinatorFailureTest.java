@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -108,6 +109,7 @@ class CoordinatorFailureTest {
       cluster.runFor(2000);
       cluster.startWorker(index);
     }
+    cluster.fenceReplacedCoordinators();
     cluster.awaitRunningJob(2000);
 
     assertThat(cluster.countTasksPerWorker()).containsExactly(8, 8, 8, 8);
@@ -154,9 +156,17 @@ class CoordinatorFailureTest {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     NodeInfo node = TestCluster.createNode("stranger", "");
     TestCoordinator extra =
-        new TestCoordinator(cluster, node, Collections.nCopies(3, "unused:7000"), "first");
+        new TestCoordinator(
+            cluster,
+            node,
+            Collections.nCopies(3, "unused:7000"),
+            new ProcessIdentity("first", "first"));
     TestCoordinator miscounted =
-        new TestCoordinator(cluster, node, Collections.nCopies(5, "unused:7000"), "second");
+        new TestCoordinator(
+            cluster,
+            node,
+            Collections.nCopies(5, "unused:7000"),
+            new ProcessIdentity("second", "second"));
 
     cluster.assertHoldsFor(1000, cluster::isJobRunning);
 

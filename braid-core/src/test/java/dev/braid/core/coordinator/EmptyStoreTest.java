@@ -2,7 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.testsupport.ExpectedFailure;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,19 +67,36 @@ class EmptyStoreTest {
   }
 
   @Test
-  void deletedStateDoesNotReturnOnAServerThatIgnoresTheCondition() {
+  void restartedCoordinatorsDoNotRepeatALostWriteThatOnlyWorkersKnow() {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    var earlierObject = cluster.store.objects.get(StoredState.OBJECT_NAME);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(5000);
+
+    cluster.store.objects.put(StoredState.OBJECT_NAME, earlierObject);
+    IntStream.range(0, 3).forEach(cluster::restartCoordinator);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.store.objects.get(StoredState.OBJECT_NAME)).isSameAs(earlierObject);
+  }
+
+  @Test
+  void stateThatReturnsOnAServerThatIgnoresTheConditionIsTheNextVersion() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
     int writeCount = cluster.store.stateWriteCount;
     cluster.killProcess(cluster.workers.get(0));
     cluster.runUntil(() -> cluster.store.stateWriteCount > writeCount, 5000);
 
+    long deletedVersion = cluster.getCoordinator().getClusterState().getVersion();
     cluster.store.ignoresConditions = true;
     cluster.store.objects.clear();
     cluster.runFor(2 * TestStore.LATENCY_MILLIS);
 
-    ExpectedFailure.expectFailure(
-        "A deleted cluster state can return on MinIO",
-        StoredState.OBJECT_NAME,
-        () -> assertThat(cluster.store.objects.keySet()).isEmpty());
+    cluster.store.ignoresConditions = false;
+
+    byte[] content = cluster.store.objects.get(StoredState.OBJECT_NAME).content();
+    assertThat(StoredState.decodeObject(content).snapshot().version())
+        .isEqualTo(deletedVersion + 1);
+    cluster.awaitRunningJob(5000);
   }
 }

@@ -98,10 +98,10 @@ class LeaseRaceTest {
   void takeoverDelayStartsWhenAMajorityIsReplacedAndNotAtTheFirstReplacement() {
     cluster.store.isUnreachable = process -> process == first || process == second;
     cluster.network.isolateProcesses(first, second, victim);
-    cluster.replaceCoordinator(0);
+    cluster.replaceCoordinatorWithDirectory(0);
     cluster.runFor(20_000);
 
-    cluster.replaceCoordinator(1);
+    cluster.replaceCoordinatorWithDirectory(1);
     cluster.runFor(800);
     assertThat(victim.agent.isReady()).isTrue();
     cluster.store.isUnreachable = process -> false;
@@ -117,7 +117,7 @@ class LeaseRaceTest {
     oldSide.forEach(process -> process.pauseProcess(10_000));
     cluster.network.isolateProcesses(first, second, third, victim);
     cluster.store.isUnreachable = oldSide::contains;
-    IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+    IntStream.range(0, 3).forEach(cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(1000);
 
     cluster.awaitRunningJob(8000);
@@ -128,7 +128,7 @@ class LeaseRaceTest {
   @Test
   void runningMajorityThatWasReplacedStopsBeforeItsReplacementsConfirm() {
     cluster.network.isolateProcesses(first, second, third, victim);
-    IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+    IntStream.range(0, 3).forEach(cluster::replaceCoordinatorWithDirectory);
     // A second process with the victim's id gets it revoked at once. Both stay under the R6 check.
     cluster.startWorker(0);
     cluster.workers.add(victim);

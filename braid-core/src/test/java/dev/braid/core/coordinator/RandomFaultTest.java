@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.CoordinatorRecord;
+import dev.braid.core.placement.ProcessIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,41 @@ class RandomFaultTest {
     cluster.awaitRunningJob(1000);
     assertThat(cluster.workers).allMatch(worker -> worker.agent.isReady());
     assertThat(cluster.coordinators).allMatch(process -> process.coordinator.isReady());
+  }
+
+  /** Any number of replaced processes keep running, some of them beyond a lasting partition. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void epochsNeverOverlapWhileMajoritiesAreReplaced(long seed) {
+    TestCluster cluster = new TestCluster(seed, 1 + 2 * (int) (seed % 3), 3, 2);
+    cluster.awaitWorkers();
+    cluster.submitJob(createSubmission());
+    cluster.awaitRunningJob(2000);
+    List<TestProcess> replaced = new ArrayList<>();
+    List<TestProcess> oldSide = new ArrayList<>(cluster.coordinators);
+    oldSide.removeIf(process -> cluster.random.nextInt(4) == 0);
+    oldSide.add(cluster.workers.get(0));
+    cluster.network.isolateProcesses(oldSide.toArray(TestProcess[]::new));
+    cluster.store.isUnreachable = oldSide::contains;
+
+    for (int fault = 0; fault < FAULT_COUNT / 2; fault++) {
+      int index = cluster.random.nextInt(cluster.coordinators.size());
+      TestCoordinator process = cluster.coordinators.get(index);
+      if (cluster.random.nextInt(3) == 0) {
+        cluster.killProcess(process);
+        cluster.replaceCoordinatorWithDirectory(index);
+      } else {
+        replaced.add(process);
+        cluster.replaceCoordinator(index);
+      }
+      cluster.runFor(cluster.random.nextInt(8000));
+    }
+
+    replaced.forEach(cluster::killProcess);
+    cluster.network.healLinks();
+    cluster.store.isUnreachable = process -> false;
+    IntStream.range(0, cluster.coordinators.size()).forEach(cluster::restartCoordinator);
+    cluster.awaitRunningJob(30_000);
   }
 
   @Test
@@ -124,13 +161,13 @@ class RandomFaultTest {
   /** Leaves the predecessor running, which is within the assumptions only for a minority. */
   private static void replaceCoordinatorOfAMinority(TestCluster cluster, int index) {
     byte[] content = cluster.store.objects.get(StoredState.OBJECT_NAME).content();
-    List<String> admittedTokens =
+    List<ProcessIdentity> admittedIdentities =
         StoredState.decodeObject(content).snapshot().coordinators().stream()
             .filter(CoordinatorRecord::isAdmitted)
-            .map(CoordinatorRecord::identityToken)
+            .map(CoordinatorRecord::identity)
             .toList();
     if (cluster.coordinators.stream()
-        .allMatch(each -> admittedTokens.contains(each.identityToken))) {
+        .allMatch(each -> admittedIdentities.contains(each.identity))) {
       cluster.replaceCoordinator(index);
     }
   }

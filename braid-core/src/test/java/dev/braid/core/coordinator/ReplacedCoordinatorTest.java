@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.health.ExternalService;
 import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +68,7 @@ class ReplacedCoordinatorTest {
     TestWorker victim = cluster.workers.get(0);
     victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
 
-    replacePartitionedMajority(cluster, victim);
+    replacePartitionedMajority(cluster, victim, cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(10_000);
 
     assertThat(victim.agent.isReady()).isFalse();
@@ -79,7 +80,7 @@ class ReplacedCoordinatorTest {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     TestWorker victim = cluster.workers.get(0);
     victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
-    replacePartitionedMajority(cluster, victim);
+    replacePartitionedMajority(cluster, victim, cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(10_000);
 
     victim.prober.unreachableServices.clear();
@@ -101,32 +102,31 @@ class ReplacedCoordinatorTest {
   }
 
   @Test
-  void replacedMajorityThatIsCutOffFromTheStoreAloneGrantsNoLease() {
+  void replacedMajorityThatIsCutOffFromTheStoreAloneBlocksTheRecovery() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
 
-    replacePartitionedMajority(cluster, cluster.workers.get(0));
+    List<TestCoordinator> oldCoordinators =
+        replacePartitionedMajority(cluster, cluster.workers.get(0), cluster::replaceCoordinator);
 
-    ExpectedFailure.expectFailure(
-        "Replaced coordinators that miss the store but not Kafka keep granting leases",
-        "holds a lease on worker-0 after epoch",
-        () -> cluster.runFor(10_000));
+    cluster.runFor(10_000);
+
+    assertRecoveryNeedsFence(cluster, oldCoordinators);
   }
 
   @Test
-  void workerThatWasPausedDuringTheTakeoverGetsNoLeaseWithoutKafka() {
+  void workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     TestWorker victim = cluster.workers.get(0);
     victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
     victim.pauseProcess(15_000);
 
-    replacePartitionedMajority(cluster, victim);
+    List<TestCoordinator> oldCoordinators =
+        replacePartitionedMajority(cluster, victim, cluster::replaceCoordinator);
     cluster.runFor(14_000);
+    assertThat(cluster.isJobRunning()).isFalse();
+    cluster.runFor(10_000);
 
-    assertThat(cluster.isJobRunning()).isTrue();
-    ExpectedFailure.expectFailure(
-        "A worker that was paused during a takeover can get a lease from the replaced coordinators",
-        "holds a lease on worker-0 after epoch",
-        () -> cluster.runFor(10_000));
+    assertRecoveryNeedsFence(cluster, oldCoordinators);
   }
 
   @Test
@@ -166,12 +166,23 @@ class ReplacedCoordinatorTest {
   /**
    * A second process with the victim's id gets it revoked at once. Both stay under the R6 check.
    */
-  private static void replacePartitionedMajority(TestCluster cluster, TestWorker victim) {
+  private static List<TestCoordinator> replacePartitionedMajority(
+      TestCluster cluster, TestWorker victim, IntConsumer replaceCoordinator) {
     List<TestCoordinator> old = List.copyOf(cluster.coordinators);
     cluster.network.isolateProcesses(old.get(0), old.get(1), old.get(2), victim);
     cluster.store.isUnreachable = old::contains;
-    IntStream.range(0, 3).forEach(cluster::replaceCoordinator);
+    IntStream.range(0, 3).forEach(replaceCoordinator);
     cluster.startWorker(cluster.workers.indexOf(victim));
     cluster.workers.add(victim);
+    return old;
+  }
+
+  private static void assertRecoveryNeedsFence(
+      TestCluster cluster, List<TestCoordinator> oldCoordinators) {
+    assertThat(cluster.getCoordinator().describeTakeoverWait().orElseThrow())
+        .contains("worker-0", "braid cluster fence");
+    oldCoordinators.forEach(cluster::killProcess);
+    cluster.fenceReplacedCoordinators();
+    cluster.awaitRunningJob(3000);
   }
 }

@@ -7,6 +7,7 @@ import dev.braid.core.control.Envelope;
 import dev.braid.core.control.MessageCodec;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateDraft;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,7 +92,9 @@ class SecondClusterTest {
 
   private TestCoordinator startCoordinator(int slot, List<String> addresses) {
     NodeInfo node = new NodeInfo("coordinator-" + slot, addresses.get(slot), "", "");
-    TestCoordinator process = new TestCoordinator(cluster, node, addresses, "other-" + slot);
+    TestCoordinator process =
+        new TestCoordinator(
+            cluster, node, addresses, new ProcessIdentity("other-" + slot, "other-" + slot));
     cluster.network.addProcess(process);
     return process;
   }

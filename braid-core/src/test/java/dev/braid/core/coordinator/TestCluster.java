@@ -10,6 +10,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.plan.SamplePlans;
 import java.util.ArrayList;
@@ -91,14 +92,27 @@ final class TestCluster {
     return new NodeInfo(id, id + ":7000", rack, "http://" + id + ":7400");
   }
 
-  /** Starts a process with a new identity token, and leaves its predecessor as it is. */
+  /** Starts a process on a new machine with an empty disk, and leaves its predecessor as it is. */
   TestCoordinator replaceCoordinator(int index) {
-    return startCoordinator(index, "token-" + random.nextLong());
+    long id = random.nextLong();
+    return startCoordinator(index, new ProcessIdentity("token-" + id, "directory-" + id));
+  }
+
+  /** The process gets its predecessor's data directory, or a copy if the predecessor still runs. */
+  TestCoordinator replaceCoordinatorWithDirectory(int index) {
+    return startCoordinator(
+        index,
+        new ProcessIdentity(
+            "token-" + random.nextLong(), coordinators.get(index).identity.directoryId()));
+  }
+
+  List<String> fenceReplacedCoordinators() {
+    return runOperation(Coordinator::fenceReplacedCoordinators);
   }
 
   TestCoordinator restartCoordinator(int index) {
     killProcess(coordinators.get(index));
-    return startCoordinator(index, coordinators.get(index).identityToken);
+    return startCoordinator(index, coordinators.get(index).identity);
   }
 
   /** Starts a worker, whose previous process must be dead. */
@@ -243,13 +257,13 @@ final class TestCluster {
     }
   }
 
-  private TestCoordinator startCoordinator(int index, String identityToken) {
+  TestCoordinator startCoordinator(int index, ProcessIdentity identity) {
     NodeInfo node = createNode("coordinator-" + index, "");
     List<String> addresses =
         IntStream.range(0, coordinatorCount)
             .mapToObj(slot -> createNode("coordinator-" + slot, "").address())
             .toList();
-    TestCoordinator process = new TestCoordinator(this, node, addresses, identityToken);
+    TestCoordinator process = new TestCoordinator(this, node, addresses, identity);
     return addProcess(coordinators, index, process);
   }
 

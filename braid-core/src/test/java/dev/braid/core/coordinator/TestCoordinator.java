@@ -1,18 +1,22 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import java.util.List;
 
 /** A process that runs a {@link Coordinator}. */
 final class TestCoordinator extends TestProcess {
   final Coordinator coordinator;
-  final String identityToken;
+  final ProcessIdentity identity;
   String fatalError;
 
   TestCoordinator(
-      TestCluster cluster, NodeInfo node, List<String> coordinatorAddresses, String identityToken) {
+      TestCluster cluster,
+      NodeInfo node,
+      List<String> coordinatorAddresses,
+      ProcessIdentity identity) {
     super(cluster, node);
-    this.identityToken = identityToken;
+    this.identity = identity;
     coordinator =
         new Coordinator(
             createEnvironment(),
@@ -20,7 +24,7 @@ final class TestCoordinator extends TestProcess {
             cluster.store.createClient(this),
             node,
             coordinatorAddresses,
-            identityToken,
+            identity,
             message -> {
               fatalError = message;
               isAlive = false;

@@ -37,6 +37,8 @@ public final class CoordinatorRoutes {
   private record Cancellation(
       String name, String state, boolean hasFinalCheckpoint, boolean hasDeliveredRows) {}
 
+  record Fence(List<String> admittedCoordinators) {}
+
   record Drain(String worker, int taskCount) {}
 
   private final CoordinatorAccess access;
@@ -84,6 +86,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
     router.addRoute(Routes.REPAIR_JOB, this::repairJob);
     router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
+    router.addRoute(Routes.FENCE_CLUSTER, request -> fenceCluster());
     router.addRoute(Routes.DRAIN_WORKER, this::drainWorker);
     router.addRoute(Routes.GET_WRITE_READINESS, request -> getWriteReadiness());
     router.addRoute(Routes.GET_KNOWN_REJECTIONS, this::getKnownRejections);
@@ -209,6 +212,12 @@ public final class CoordinatorRoutes {
                 status.isStoreReachable()
                     ? Response.ofJson(Map.of())
                     : HttpException.ofUnavailable("the object store is unreachable").getResponse());
+  }
+
+  private CompletableFuture<Response> fenceCluster() {
+    return access
+        .<List<String>>runOperation(Coordinator::fenceReplacedCoordinators)
+        .thenApply(ids -> Response.ofJson(new Fence(ids)));
   }
 
   private CompletableFuture<Response> drainWorker(Request request) {

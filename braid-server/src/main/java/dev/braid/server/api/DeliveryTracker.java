@@ -67,6 +67,11 @@ public final class DeliveryTracker {
           "The coordinator gets no answer from the object store, so no task can recover");
     }
     if (job.status().state() != JobStatus.State.RUNNING
+        && job.status().state() != JobStatus.State.CANCELLED) {
+      job.takeoverWait()
+          .ifPresent(message -> addOwnProblem(problems, Cause.TAKEOVER_BLOCKED, message));
+    }
+    if (job.status().state() != JobStatus.State.RUNNING
         || !problems.keySet().stream().allMatch(Cause::isSymptom)) {
       problems.keySet().removeIf(Cause::isSymptom);
     }

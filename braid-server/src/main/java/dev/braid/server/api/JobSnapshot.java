@@ -15,7 +15,8 @@ record JobSnapshot(
     JobStatus status,
     List<TaskStatus> tasks,
     List<Recovery> recoveries,
-    List<ResultLoss> resultLosses) {
+    List<ResultLoss> resultLosses,
+    Optional<String> takeoverWait) {
   static Optional<JobSnapshot> captureJob(Coordinator coordinator, String name) {
     return Optional.ofNullable(coordinator.findJob(name))
         .map(
@@ -25,7 +26,8 @@ record JobSnapshot(
                     coordinator.listTasks(name),
                     coordinator.listRecoveries(name),
                     RepairPlanner.listResultLosses(
-                        status.topology(), coordinator.listFailures(name))));
+                        status.topology(), coordinator.listFailures(name)),
+                    coordinator.describeTakeoverWait()));
   }
 
   JobTopology getTopology() {

@@ -52,6 +52,7 @@ final class Routes {
           .withParameters("accept_loss", "take_over", "resume_from", INSTANCE);
   static final Route GET_CLUSTER = Route.ofQuery(GET, "/v1/cluster");
 
+  static final Route FENCE_CLUSTER = Route.ofCommand(POST, "/v1/cluster/fence");
   static final Route DRAIN_WORKER =
       Route.ofCommand(POST, "/v1/workers/{worker}/drain").withParameters("poll");
   static final Route GET_METRICS = Route.ofQuery(GET, "/metrics");
@@ -91,6 +92,7 @@ final class Routes {
           RESTART_TASK,
           REPAIR_JOB,
           GET_CLUSTER,
+          FENCE_CLUSTER,
           DRAIN_WORKER);
 
   private Routes() {}

@@ -5,6 +5,7 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.coordinator.RemainingMajority;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.server.api.CoordinatorAccess;
 import dev.braid.server.api.CoordinatorRoutes;
 import dev.braid.server.api.DeliveryTracker;
@@ -46,7 +47,8 @@ public final class CoordinatorNode {
   private volatile boolean isExiting;
 
   private CoordinatorNode(
-      NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings) {
+      NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings)
+      throws IOException {
     this.runtime = runtime;
     loop = runtime.networkLoop;
     transport = runtime.createTransport("control", loop, new ControlConnections());
@@ -57,7 +59,9 @@ public final class CoordinatorNode {
             runtime.objectStore.bindToLoop(loop),
             runtime.info,
             coordinatorAddresses,
-            CoordinatorIdentity.createToken(runtime.nodeAcceptor.getBoundAddress()),
+            new ProcessIdentity(
+                CoordinatorIdentity.createToken(runtime.nodeAcceptor.getBoundAddress()),
+                runtime.directoryLock.loadDirectoryId()),
             FatalErrors::haltWithMessage);
   }
 

@@ -2,12 +2,15 @@ package dev.braid.server.node;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Keeps a second node out of a data directory. The operating system releases it after a crash. */
@@ -29,7 +32,8 @@ final class DataDirectoryLock implements Closeable {
       Path file = Files.createDirectories(directory).toRealPath().resolve("node.lock");
       if (!LOCKED_FILES.contains(file)) {
         FileChannel channel =
-            FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         if (channel.tryLock() != null) {
           LOCKED_FILES.add(file);
           return new DataDirectoryLock(file, channel);
@@ -40,6 +44,21 @@ final class DataDirectoryLock implements Closeable {
       throw new IOException("data directory " + directory + " is not usable: " + failure, failure);
     }
     throw new IOException("data directory " + directory + " is in use by another node");
+  }
+
+  /**
+   * Returns the random id in the locked file, after writing one if it has none. The id and the lock
+   * share a file, so that no process can present the id while another holds the lock (R12).
+   */
+  String loadDirectoryId() throws IOException {
+    String newId = UUID.randomUUID().toString();
+    ByteBuffer stored = ByteBuffer.allocate(newId.length());
+    if (channel.read(stored, 0) == newId.length()) {
+      return new String(stored.array(), StandardCharsets.US_ASCII);
+    }
+    channel.write(StandardCharsets.US_ASCII.encode(newId), 0);
+    channel.force(true);
+    return newId;
   }
 
   @Override

@@ -52,6 +52,7 @@ final class NodeRuntime {
   private static final int MAX_MISSED_WATCHDOG_CHECKS = 15;
 
   final NodeInfo info;
+  final DataDirectoryLock directoryLock;
   final Executor httpExecutor;
   final NodeMetrics metrics;
   final NodeClient client;
@@ -77,7 +78,7 @@ final class NodeRuntime {
   NodeRuntime(NodeOptions options, String rack, NodeResources resources) throws IOException {
     this.options = options;
     this.resources = resources;
-    resources.addResource(DataDirectoryLock.acquire(options.dataDirectory()));
+    directoryLock = resources.addResource(DataDirectoryLock.acquire(options.dataDirectory()));
     watchdog =
         resources.addResource(
             new Watchdog(

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -192,7 +193,8 @@ class OverviewCacheTest {
         new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size(), 0, List.of()),
         tasks,
         List.of(),
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   private final class TestClock implements Clock {

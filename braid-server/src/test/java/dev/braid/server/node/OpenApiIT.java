@@ -38,6 +38,7 @@ class OpenApiIT {
       checkReply("POST /v1/jobs", 400, worker.post("/v1/jobs", Map.of("name", "a", "sql", "oops")));
       cluster.produceRecords("orders", 0, List.of("not JSON"));
       checkPost(worker, "/v1/workers/{worker}/drain", 202, Map.of());
+      checkPost(worker, "/v1/cluster/fence", 200, Map.of());
       job.checkProgress(List.of(worker));
 
       for (TestClient client : List.of(worker, new TestClient(cluster.coordinators.get(0)))) {

@@ -4,6 +4,7 @@ import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import java.util.function.Consumer;
@@ -12,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** One start of a production {@link Coordinator}. */
 public final class CoordinatorProcess {
   private final SimulatedThread thread;
-  private final String identityToken;
+  private final ProcessIdentity identity;
   private final Coordinator coordinator;
 
   CoordinatorProcess(
-      SimulatedCluster cluster, NodeInfo node, SimulatedProcess process, String identityToken) {
-    this.identityToken = identityToken;
+      SimulatedCluster cluster, NodeInfo node, SimulatedProcess process, ProcessIdentity identity) {
+    this.identity = identity;
     thread = process.startThread("loop");
     coordinator =
         new Coordinator(
@@ -26,7 +27,7 @@ public final class CoordinatorProcess {
             cluster.getInfrastructure().bucket().openClient(thread, request -> {}),
             node,
             cluster.listCoordinatorMachines(),
-            identityToken,
+            identity,
             message -> cluster.handleCoordinatorExit(process, message));
     thread.startStepping(coordinator::step);
   }
@@ -58,7 +59,7 @@ public final class CoordinatorProcess {
     thread.post(() -> action.accept(coordinator));
   }
 
-  String getIdentityToken() {
-    return identityToken;
+  ProcessIdentity getIdentity() {
+    return identity;
   }
 }

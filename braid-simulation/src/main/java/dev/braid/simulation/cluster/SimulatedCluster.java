@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.simulation.runtime.SimulatedClock;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -45,7 +46,7 @@ public final class SimulatedCluster {
   private final List<LongSupplier> confirmedTimeErrors = new ArrayList<>();
 
   private long maxWallErrorMillis;
-  private int identityTokenCount;
+  private int identityCount;
   private boolean runsLastRelease;
 
   public SimulatedCluster(
@@ -140,13 +141,20 @@ public final class SimulatedCluster {
       NodeInfo node = new NodeInfo(machine, machine, getRack(machine), "http://" + machine);
       workers.put(machine, new WorkerProcess(this, node, startProcess(machine), disk));
     } else {
-      startCoordinator(
-          machine, coordinator == null ? createToken() : coordinator.getIdentityToken());
+      startCoordinator(machine, coordinator == null ? createIdentity() : coordinator.getIdentity());
     }
   }
 
-  /** Starts a coordinator with a new identity at the address of one that may still be running. */
+  /** Replaces a coordinator, and keeps its data directory unless the old process has locked it. */
   public void replaceCoordinator(String machine) {
+    replaceCoordinator(machine, !getProcess(machine).isAlive());
+  }
+
+  /**
+   * Starts a coordinator with a new token at the address of one that may still be running. If it
+   * is, {@code keepsDirectoryId} simulates a copy of its data directory.
+   */
+  public void replaceCoordinator(String machine, boolean keepsDirectoryId) {
     CoordinatorProcess replaced = requireNonNull(coordinators.get(machine), machine);
 
     if (replaced.getProcess().isAlive()) {
@@ -156,7 +164,12 @@ public final class SimulatedCluster {
     if (evenOlder != null) {
       evenOlder.getProcess().crash();
     }
-    startCoordinator(machine, createToken());
+    ProcessIdentity identity = createIdentity();
+    startCoordinator(
+        machine,
+        keepsDirectoryId
+            ? new ProcessIdentity(identity.token(), replaced.getIdentity().directoryId())
+            : identity);
   }
 
   /** Two processes with one id may register in either order, and the loser exits. */
@@ -288,14 +301,14 @@ public final class SimulatedCluster {
         : requireNonNull(coordinators.get(address), address);
   }
 
-  private void startCoordinator(String machine, String identityToken) {
+  private void startCoordinator(String machine, ProcessIdentity identity) {
     NodeInfo node = new NodeInfo(machine, machine, "rack-0", "http://" + machine);
-    coordinators.put(
-        machine, new CoordinatorProcess(this, node, startProcess(machine), identityToken));
+    coordinators.put(machine, new CoordinatorProcess(this, node, startProcess(machine), identity));
   }
 
-  private String createToken() {
-    return "identity-" + identityTokenCount++;
+  private ProcessIdentity createIdentity() {
+    int id = identityCount++;
+    return new ProcessIdentity("identity-" + id, "directory-" + id);
   }
 
   private SimulatedProcess startProcess(String machine) {

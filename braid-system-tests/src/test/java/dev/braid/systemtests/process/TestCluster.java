@@ -129,6 +129,8 @@ final class TestCluster
     String command =
         "cluster up --dir copy --kafka " + original.readManifest().kafka() + " " + options;
     braid.runCommand(command.split(" ")).expectSuccess();
+    // The original's coordinators use another store.
+    braid.runCommand("cluster", "fence").expectSuccess();
     return LocalCluster.openCluster(braid.directory().resolve("copy"));
   }
 
