@@ -37,7 +37,7 @@ record BatchGet(
   private static final byte[] KEY_FIELD = "{\"key\":".getBytes(US_ASCII);
 
   static BatchGet parseBody(byte[] body, ViewCodec codec) {
-    JsonNode root = Json.parseObject(body);
+    JsonNode root = Routes.BATCH_GET.parseBody(body);
     JsonNode keys = root.path("keys");
     if (!keys.isArray()) {
       throw HttpException.ofBadRequest("keys must be an array");

@@ -23,7 +23,9 @@ final class Routes {
   static final Route GET_ROW =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/rows/{key}")
           .withParameters("min_version", "timeout_ms");
-  static final Route BATCH_GET = Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get");
+  static final Route BATCH_GET =
+      Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get")
+          .withBodyFields("keys", "timeout_ms");
   static final Route GET_WINDOWS =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}")
           .withParameters("last", "until", "timeout_ms");
@@ -36,8 +38,12 @@ final class Routes {
   static final Route GET_PATH =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}").withParameters("timeout_ms");
 
-  static final Route SUBMIT_JOB = Route.ofCommand(POST, "/v1/jobs");
-  static final Route UPDATE_JOB = Route.ofCommand(PUT, "/v1/jobs/{job}").withParameters(INSTANCE);
+  static final Route SUBMIT_JOB =
+      Route.ofCommand(POST, "/v1/jobs").withBodyFields("name", "sql", "parameters", "parallelism");
+  static final Route UPDATE_JOB =
+      Route.ofCommand(PUT, "/v1/jobs/{job}")
+          .withBodyFields("name", "sql", "parameters", "parallelism")
+          .withParameters(INSTANCE);
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");
   static final Route GET_OVERVIEW = Route.ofQuery(GET, "/v1/jobs/{job}/overview");

@@ -2,10 +2,16 @@ package dev.braid.server.api;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.record.SampleCheck;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The reply to a submission or an update: the job, and what a sample of its input has shown. */
 record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
@@ -14,6 +20,27 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
     JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
     SampleCheck check = new SampleCheck(plan);
     topics.sampleInputTopic(plan.source(), job.input(), check::addRecord);
-    return check.listWarnings();
+    return Stream.concat(describeDeletedInput(job).stream(), check.listWarnings().stream())
+        .toList();
+  }
+
+  /** A {@code start_from} other than the earliest offset asks for no deleted record. */
+  private static Optional<String> describeDeletedInput(JobTopology job) {
+    ViewGroup group = job.getGroup(job.countGroups() - 1);
+    LongSummaryStatistics deletedOffsets =
+        group.startOffsets().stream()
+            .mapToLong(JobOffsets::toKafkaOffset)
+            .filter(offset -> offset > 0)
+            .summaryStatistics();
+    if (group.source().startMillis() != SourcePlan.EARLIEST || deletedOffsets.getCount() == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Kafka has deleted the first %d offsets of topic '%s', in %d of %d partitions, so the new views do not count those records"
+            .formatted(
+                deletedOffsets.getSum(),
+                group.source().topic(),
+                deletedOffsets.getCount(),
+                group.startOffsets().size()));
   }
 }

@@ -9,7 +9,6 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.server.http.HttpException;
-import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.sql.JobCompiler;
@@ -46,8 +45,12 @@ record SubmitRequest(
    */
   static SubmitRequest parseBody(
       byte[] body, @Nullable String pathName, FunctionLibrary functions, List<JobStatus> jobs) {
-    JsonNode root = Json.parseObject(body);
+    JsonNode root = (pathName == null ? Routes.SUBMIT_JOB : Routes.UPDATE_JOB).parseBody(body);
     String name = pathName != null ? pathName : getText("name", root.path("name"));
+    if (root.hasNonNull("name") && !getText("name", root.get("name")).equals(name)) {
+      throw HttpException.ofBadRequest(
+          "name differs from job '" + name + "' in the path; an update cannot rename a job");
+    }
     JobSubmission.checkName(name);
     Integer aggregateCount = null;
     if (root.hasNonNull("parallelism")) {

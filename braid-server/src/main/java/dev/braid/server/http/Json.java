@@ -3,10 +3,12 @@ package dev.braid.server.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -25,6 +27,9 @@ public final class Json {
   private static final int MAX_NAME_LENGTH = 1_024;
 
   private static final ObjectMapper MAPPER = createMapper(MAX_TOKEN_COUNT);
+
+  private static final ObjectReader REQUEST_READER =
+      MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
   /** A node's reply grows with its task count. It is limited in bytes, and becomes no tree. */
   private static final ObjectMapper REPLY_MAPPER = createMapper(Long.MAX_VALUE);
@@ -56,7 +61,7 @@ public final class Json {
   public static JsonNode parseObject(byte[] body) {
     JsonNode root;
     try {
-      root = MAPPER.readTree(body);
+      root = REQUEST_READER.readTree(body);
     } catch (StreamConstraintsException excess) {
       throw HttpException.ofBadRequest(
           "the request body exceeds a limit: "

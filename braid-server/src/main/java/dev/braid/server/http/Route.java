@@ -1,11 +1,13 @@
 package dev.braid.server.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 
 /**
  * A method and a path pattern. A segment in braces matches any one segment, and a final {@link
@@ -13,13 +15,15 @@ import java.util.PrimitiveIterator;
  *
  * @param requiredAccess the lowest level that may use the route
  * @param parameterNames the query parameters that the route accepts
+ * @param fieldNames the fields that the route accepts in its body
  */
 public record Route(
     HttpMethod method,
     List<String> pattern,
     boolean changesState,
     Access requiredAccess,
-    List<String> parameterNames) {
+    List<String> parameterNames,
+    List<String> fieldNames) {
   public static final String KEY = "{key}";
 
   /** Routes with this first segment are for nodes only. */
@@ -42,24 +46,62 @@ public record Route(
       HttpMethod method, String path, boolean changesState, Access access) {
     List<String> pattern = RequestTarget.parse(path).segments();
     boolean isInternal = pattern.get(0).equals(INTERNAL_SEGMENT);
-    return new Route(method, pattern, changesState, isInternal ? Access.NODE : access, List.of());
+    return new Route(
+        method, pattern, changesState, isInternal ? Access.NODE : access, List.of(), List.of());
   }
 
   public Route withParameters(String... names) {
-    return new Route(method, pattern, changesState, requiredAccess, List.of(names));
+    return new Route(method, pattern, changesState, requiredAccess, List.of(names), fieldNames);
+  }
+
+  public Route withBodyFields(String... names) {
+    return new Route(method, pattern, changesState, requiredAccess, parameterNames, List.of(names));
   }
 
   /** Public routes accept any parameter, because probes and links to pages add their own. */
   void checkParameters(RequestTarget target) {
-    for (String name : target.query().keySet()) {
-      if (requiredAccess != Access.PUBLIC && !parameterNames.contains(name)) {
-        throw HttpException.ofBadRequest(
-            "unknown query parameter '%.64s'; %s accepts %s"
-                .formatted(
-                    name,
-                    formatSignature(),
-                    parameterNames.isEmpty() ? "none" : String.join(", ", parameterNames)));
-      }
+    if (requiredAccess == Access.PUBLIC) {
+      return;
+    }
+    target
+        .query()
+        .forEach(
+            (name, values) -> {
+              checkName("query parameter", name, parameterNames);
+              if (Set.copyOf(values).size() > 1) {
+                throw HttpException.ofBadRequest(
+                    "query parameter '" + name + "' has several different values");
+              }
+            });
+  }
+
+  /** Refuses any field in a body that the handler does not read. */
+  void checkUnusedBody(byte[] body) {
+    if (fieldNames.isEmpty() && body.length > 0 && requiredAccess != Access.PUBLIC) {
+      var unusedBody = parseBody(body);
+    }
+  }
+
+  /**
+   * Parses the body of a request.
+   *
+   * @throws HttpException unless it is one JSON object with only {@link #fieldNames}
+   */
+  public JsonNode parseBody(byte[] body) {
+    JsonNode root = Json.parseObject(body);
+    root.fieldNames().forEachRemaining(name -> checkName("body field", name, fieldNames));
+    return root;
+  }
+
+  private void checkName(String kind, String name, List<String> acceptedNames) {
+    if (!acceptedNames.contains(name)) {
+      throw HttpException.ofBadRequest(
+          "unknown %s '%.64s'; %s accepts %s"
+              .formatted(
+                  kind,
+                  name,
+                  formatSignature(),
+                  acceptedNames.isEmpty() ? "none" : String.join(", ", acceptedNames)));
     }
   }
 

@@ -68,6 +68,7 @@ public final class Router {
 
   private static CompletableFuture<Response> callHandler(Handler handler, Request request) {
     try {
+      request.route().checkUnusedBody(request.body());
       return handler.handleRequest(request).exceptionally(Router::describeFailure);
     } catch (RuntimeException failure) {
       return CompletableFuture.completedFuture(describeFailure(failure));

@@ -20,16 +20,27 @@ final class InputWarnings {
   static final long MIN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private enum Kind {
-    REJECTED(TaskMetric.REJECTED_RECORDS, "rejected records"),
-    UNMATCHED(TaskMetric.UNMATCHED_RECORDS, "records with none of the declared fields"),
-    EXPIRED(TaskMetric.EXPIRED_EVENTS, "events that were left out of expired windows");
+    REJECTED(TaskMetric.REJECTED_RECORDS, TaskMetric.SHARED_REJECTED_RECORDS, "rejected records"),
+    UNMATCHED(
+        TaskMetric.UNMATCHED_RECORDS,
+        TaskMetric.SHARED_UNMATCHED_RECORDS,
+        "records with none of the declared fields"),
+    EXPIRED(TaskMetric.EXPIRED_EVENTS, null, "events that were left out of expired windows");
 
     private final TaskMetric metric;
+    private final @Nullable TaskMetric sharedMetric;
     private final String description;
 
-    Kind(TaskMetric metric, String description) {
+    Kind(TaskMetric metric, @Nullable TaskMetric sharedMetric, String description) {
       this.metric = metric;
+      this.sharedMetric = sharedMetric;
       this.description = description;
+    }
+
+    /** Omits the records that a source of earlier views counts too. */
+    long getCount(TaskStatistics task) {
+      long sharedCount = sharedMetric == null ? 0 : task.values().getOrDefault(sharedMetric, 0L);
+      return task.values().getOrDefault(metric, 0L) - sharedCount;
     }
   }
 
@@ -71,7 +82,7 @@ final class InputWarnings {
     long newCount = 0;
     TaskStatistics example = null;
     for (TaskStatistics task : tasks) {
-      long count = task.values().getOrDefault(kind.metric, 0L);
+      long count = kind.getCount(task);
       long increase = count - counts.getOrDefault(task.task(), 0L);
       totalCount += count;
       if (increase > 0) {

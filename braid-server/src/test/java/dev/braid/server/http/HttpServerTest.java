@@ -40,7 +40,7 @@ class HttpServerTest {
                 CompletableFuture.delayedExecutor(
                     request.getLongParameter("delay_ms", 0, 1_000), TimeUnit.MILLISECONDS)));
     router.addRoute(
-        Route.ofCommand(HttpMethod.POST, "/count"),
+        Route.ofCommand(HttpMethod.POST, "/count").withBodyFields("text"),
         request ->
             CompletableFuture.completedFuture(Response.ofText("[" + request.body().length + "]")));
     router.addRoute(
@@ -52,7 +52,7 @@ class HttpServerTest {
             CompletableFuture.completedFuture(
                 Response.ofText("x".repeat(request.getIntSegment("{size}")))));
     router.addRoute(
-        Route.ofCommand(HttpMethod.POST, "/large"),
+        Route.ofCommand(HttpMethod.POST, "/large").withBodyFields("text"),
         request -> CompletableFuture.completedFuture(Response.ofText("x".repeat(20_000))));
     router.addRoute(Route.ofQuery(HttpMethod.GET, "/never"), request -> new CompletableFuture<>());
     AtomicInteger version = new AtomicInteger();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.RequestTarget;
 import dev.braid.server.node.TestClient.Reply;
@@ -46,6 +47,42 @@ class HttpRoutesIT {
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
+  }
+
+  @Test
+  void everyNodeRefusesFieldsAndValuesThatItWouldIgnore() throws IOException {
+    startJob("fields", List.of(formatEvent("a")));
+    String job = "/v1/jobs/fields";
+    String view = job + "/views/shops";
+    readRow(client, view + "/rows/a", 1);
+    for (Node node : cluster.listNodes()) {
+      TestClient nodeClient = new TestClient(node);
+      assertBadRequest(
+          nodeClient.post(view + "/batch-get", Map.of("keys", List.of("a"), "min_version", 9)),
+          "unknown body field 'min_version'",
+          "accepts keys, timeout_ms");
+      assertBadRequest(
+          nodeClient.post(view + "/batch-get", new RawValue("{\"keys\":[\"a\"],\"keys\":[]}")),
+          "Duplicate field 'keys'");
+      assertBadRequest(
+          nodeClient.post("/v1/jobs", Map.of("name", "other", "sql", SQL, "paralellism", 16)),
+          "unknown body field 'paralellism'");
+      assertBadRequest(
+          nodeClient.put(job, Map.of("sql", SQL, "params", Map.of())),
+          "unknown body field 'params'");
+      assertBadRequest(nodeClient.put(job, Map.of("sql", SQL, "name", "other")), "cannot rename");
+      assertBadRequest(
+          nodeClient.post(job + "/tasks/source-0/restart", Map.of("hold_ms", 5)),
+          "unknown body field 'hold_ms'",
+          "accepts none");
+      assertBadRequest(
+          nodeClient.get(view + "/rows/a?min_version=9&min_version=1"), "several different values");
+    }
+  }
+
+  private static void assertBadRequest(TestClient.Reply reply, String... expectedTexts) {
+    assertThat(reply.text()).contains(expectedTexts);
+    assertThat(reply.status()).isEqualTo(400);
   }
 
   @Test

@@ -17,6 +17,8 @@ import dev.braid.sql.JobFileException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputWarningsTest {
   private static final String SQL =
@@ -64,6 +66,29 @@ class InputWarningsTest {
         .singleElement()
         .asString()
         .contains("30 events that were left out of expired windows", "aggregate-v-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED_RECORDS, SHARED_REJECTED_RECORDS",
+    "UNMATCHED_RECORDS, SHARED_UNMATCHED_RECORDS"
+  })
+  void recordThatAnAddedViewSharesCountsOnce(TaskMetric metric, TaskMetric sharedMetric) {
+    List<TaskStatistics> sources =
+        List.of(
+            new TaskStatistics(
+                1,
+                TaskId.ofSource(1, 0),
+                1,
+                Map.of(metric, 5L, sharedMetric, 3L),
+                List.of(),
+                List.of()),
+            new TaskStatistics(1, TaskId.ofSource(0), 1, Map.of(metric, 4L), List.of(), List.of()));
+
+    assertThat(warnings.collectLines(List.of(job), sources, 0))
+        .singleElement()
+        .asString()
+        .contains("has 6 ", "6 are new");
   }
 
   private List<String> reportRejections(long count, long nowNanos) {

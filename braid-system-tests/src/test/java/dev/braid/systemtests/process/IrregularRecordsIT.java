@@ -52,6 +52,25 @@ class IrregularRecordsIT {
   private final Topics topics = new Topics(CLUSTER.readManifest().kafka());
 
   @Test
+  void submissionNamesTheInputThatKafkaHasDeleted() throws Exception {
+    topics.createTopic("trimmed", 2);
+    topics.sendValues("trimmed", 0, Collections.nCopies(10, "{\"shop\":\"a\"}"));
+    topics.deleteRecords("trimmed", Map.of(0, 7L));
+    Files.writeString(
+        braid.directory().resolve("trimmed.sql"),
+        """
+        CREATE SOURCE s (shop VARCHAR) WITH (bootstrap_servers = '${kafka}', topic = 'trimmed');
+        CREATE MATERIALIZED VIEW shops AS SELECT shop, COUNT(*) FROM s GROUP BY shop;
+        """);
+
+    assertThat(submitJob("submit", "trimmed.sql"))
+        .containsExactly(
+            "warning: Kafka has deleted the first 7 offsets of topic 'trimmed', in 1 of 2 partitions,"
+                + " so the new views do not count those records");
+    braid.runCommand("cancel", "trimmed", "--delete-state").expectSuccess();
+  }
+
+  @Test
   void eachViewCountsWhatItCanUseAndReportsTheRestOnceThroughCrashes() throws Exception {
     topics.createTopic("payments", 2);
     sendRecords(0);

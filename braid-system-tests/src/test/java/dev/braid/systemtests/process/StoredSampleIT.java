@@ -47,7 +47,14 @@ class StoredSampleIT {
   Path directory;
 
   @ParameterizedTest
-  @CsvSource({"3ae93be, 1", "version-2, 2", "da05373, 3", "version-4, 4", "version-5, 5"})
+  @CsvSource({
+    "3ae93be, 1",
+    "version-2, 2",
+    "da05373, 3",
+    "version-4, 4",
+    "version-5, 5",
+    "version-6, 6"
+  })
   void jobOfAReleaseOpensWholeAndContinuesExactly(String release, int formatVersion)
       throws Exception {
     boolean hasExtendedJob = formatVersion >= 2;
