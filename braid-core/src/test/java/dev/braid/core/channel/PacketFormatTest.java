@@ -25,7 +25,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0603613a31020107800608280512040100010200060800090a0a06016b020081d8040500080f0506");
+            "0703613a31020107800608280512040100010200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
