@@ -3,14 +3,18 @@ package dev.braid.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,11 +80,13 @@ class ResultRetentionIT {
             produceEvent(cluster);
             assertThat(new TestClient(cluster.workers.get(0)).get(rowPath).status()).isEqualTo(410);
           });
+      TopicPartition partition = new TopicPartition("results", 0);
+      long firstRowOffset = readFirstRowOffset(cluster, partition);
       cluster.restartCoordinators(
           () ->
               admin
                   .deleteRecords(
-                      Map.of(new TopicPartition("results", 0), RecordsToDelete.beforeOffset(1)))
+                      Map.of(partition, RecordsToDelete.beforeOffset(firstRowOffset + 1)))
                   .all()
                   .toCompletionStage()
                   .toCompletableFuture()
@@ -136,6 +142,29 @@ class ResultRetentionIT {
           () -> assertThat(client.delete("/v1/jobs/job").status()).isEqualTo(200));
       assertThat(client.delete("/v1/jobs/job").text())
           .contains("\"has_final_checkpoint\":true", "\"has_delivered_rows\":false");
+    }
+  }
+
+  /** Transaction markers, such as the topic's reservation at offset 0, precede the first row. */
+  private static long readFirstRowOffset(TestCluster cluster, TopicPartition partition) {
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            cluster.kafka.getBootstrapServers(),
+            "auto.offset.reset",
+            "earliest",
+            "isolation.level",
+            "read_committed");
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      List<Long> rowOffsets = new ArrayList<>();
+      TestCluster.waitUntilAsserted(
+          () -> {
+            consumer.poll(Duration.ofMillis(100)).forEach(row -> rowOffsets.add(row.offset()));
+            assertThat(rowOffsets).isNotEmpty();
+          });
+      return rowOffsets.get(0);
     }
   }
 
