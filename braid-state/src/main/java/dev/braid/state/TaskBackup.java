@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * The one backup of a task: a verified copy of a checkpoint under the task's backup prefix (R14).
+ * The one backup of a task: a verified copy of a checkpoint under the task's backup prefix (R15).
  * The store refreshes it periodically, and restores no checkpoint that is older.
  */
 public interface TaskBackup {

@@ -81,6 +81,7 @@ final class TaskScenarios {
     Path storageDirectory = run.cluster.getStorageDirectory();
     for (String kind : STATEFUL_KINDS) {
       Task task = run.getInjector().getTasks(kind).get(0);
+      long startMillis = System.currentTimeMillis();
       List<Path> objects = listFiles(storageDirectory.resolve("jobs"));
       for (Path object : objects) {
         resetAccessTime(object);
@@ -92,6 +93,7 @@ final class TaskScenarios {
       List<Path> foreignObjects =
           readObjects.stream()
               .filter(object -> !object.startsWith(storageDirectory.resolve(task.storagePrefix())))
+              .filter(object -> !wasBackedUpSince(storageDirectory, object, startMillis))
               .toList();
       run.checkFigure(
           !readObjects.isEmpty() && foreignObjects.isEmpty(),
@@ -161,6 +163,13 @@ final class TaskScenarios {
             .filter(file -> file.toString().endsWith(".checkpoint"))
             .sorted()
             .toList();
+    if (maxCount == Integer.MAX_VALUE) {
+      // With a periodic backup, the task would need no rebuild.
+      Files.deleteIfExists(
+          run.cluster
+              .getStorageDirectory()
+              .resolve(task.storagePrefix().replaceFirst("jobs/", "backups/") + "manifest"));
+    }
     int corruptCount = Math.min(maxCount, checkpoints.size());
     for (Path file : checkpoints.subList(checkpoints.size() - corruptCount, checkpoints.size())) {
       byte[] bytes = Files.readAllBytes(file);
@@ -174,6 +183,15 @@ final class TaskScenarios {
         "corrupted the newest %d of %d checkpoints of %s"
             .formatted(corruptCount, checkpoints.size(), task.id()));
     Thread.sleep(TRANSIT_MILLIS);
+  }
+
+  /** A periodic backup of another task also reads that task's objects. */
+  private static boolean wasBackedUpSince(Path storageDirectory, Path object, long startMillis) {
+    Path copy =
+        storageDirectory
+            .resolve("backups")
+            .resolve(storageDirectory.resolve("jobs").relativize(object));
+    return copy.toFile().lastModified() >= startMillis - TRANSIT_MILLIS;
   }
 
   private static Interval createHoldInterval(long holdMillis) {

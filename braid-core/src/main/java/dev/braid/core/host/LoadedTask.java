@@ -116,7 +116,7 @@ final class LoadedTask {
 
   /**
    * Finds out, after the fence, whether the loaded checkpoint is still the newest (R6). An owner
-   * that seals windows also fences its backup manifest (R14). {@code onResult} may run during the
+   * that seals windows also fences its backup manifest (R15). {@code onResult} may run during the
    * call.
    */
   void checkStillNewest(Consumer<Boolean> onResult) {

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refreshes a task's backup (R14). A refresh fences the manifest, lists the backup prefix, copies
+ * Refreshes a task's backup (R15). A refresh fences the manifest, lists the backup prefix, copies
  * the missing objects, replaces the manifest, and deletes the listed objects that it does not
  * reference. See journal/backups.md and specs/backup.pml.
  */

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the newest readable checkpoint of a task, and loads its manifest and resident table. If
  * none is readable, it copies the objects of the backup to the task's prefix and searches again
- * (R14).
+ * (R15).
  */
 final class CheckpointLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointLoader.class);

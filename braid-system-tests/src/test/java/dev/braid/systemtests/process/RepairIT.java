@@ -321,6 +321,12 @@ class RepairIT extends CountingJobFixture {
     Polling.waitUntilAsserted(
         () -> assertThat(directory).isDirectoryContaining("glob:**.checkpoint"));
     client.restartTask(job, task, Polling.TIMEOUT);
+    // With a periodic backup, the task would restore itself.
+    Files.deleteIfExists(
+        CLUSTER
+            .getDirectory()
+            .resolve("storage")
+            .resolve(running.storagePrefix().replaceFirst("jobs/", "backups/") + "manifest"));
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.write(file, new byte[100]);
