@@ -339,6 +339,10 @@ paths:
           in: query
           description: Continue without records that Kafka cannot supply. Otherwise such a repair is refused with 409.
           schema: { type: boolean, default: false }
+        - name: resume_from
+          in: query
+          description: "The first uncounted offsets of a recreated input topic: PARTITION=OFFSET,... for all partitions, earliest or latest."
+          schema: { type: string }
         - name: take_over
           in: query
           description: Write to result topics that belong to the cluster on another store, which must be gone for good.

@@ -48,3 +48,5 @@ partition, which may have been truncated, and the sink learns of a lowered row o
 **What remains:** A loss that no task notices is hidden if it precedes the repair of another gap on the same edge. Its leader change then precedes the stored epochs, like that of
 an accepted truncation. `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` is expected to fail.
 An open gap also hides a later loss if it has no epochs, as after an earlier release's repair, or unknown ones. `openGapWithoutLeaderEpochsPermitsNoLowerVersionAfterAnotherLoss` is expected to fail. No fix was tried.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. A sink now stops at every lower version, whatever gaps the job has, so it needs no leader epochs.

@@ -38,3 +38,5 @@ still has, or 91 and 9. Only the partial task's lost checkpoint could tell which
 Exact repairs would need each hot set stored before its block is sent, which makes publishing wait for the store, and the cursors of all
 partitions in every slot. The arguments do not show that the present margins are the smallest. A source that had sent nothing in the range, or
 a partial task whose senders recorded their heads at its failure, could lose less.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. A skip ends at the first record that Kafka has, and no partial task is reset.

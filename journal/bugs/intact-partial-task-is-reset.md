@@ -30,3 +30,5 @@ A fix needs a new stored fact, such as that the task has failed with `state_lost
 
 By the code, two needless resets remain, whose loss the repair names. `checkReplayReplacesState` still uses epochs, for a repaired task whose own replay needs deleted records.
 A task that resumed from a backup under an earlier release counts as replaying until its first checkpoint after the upgrade is recorded.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. No repair resets a partial task any more, and a source serves no cursor below a skip.

@@ -26,3 +26,5 @@ The table's last case is therefore open again, and its test and its script fail.
 
 **What remains, by the code.** A checkpoint that an earlier release wrote during a replay has no such byte. A backup of the directly preceding epoch is not recognized,
 but the documented restore of a failed task always starts a later one.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. No repair lets a receiver skip input any more.

@@ -33,3 +33,5 @@ Nothing that was stored tells those records from their replacements. `LeaderEpoc
 So no exact fix is possible. The records that the second election exposes can be those that the job counted before the gap, or those of
 another replica that it never read. The earlier release stored the same gap in both cases, and later checkpoints keep neither the lost
 epochs nor the offsets of a row's events. Reading the records doubles them in one case, and skipping them loses them in the other.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. A batch with a lower leader epoch than the one before it now stops the source, also after a gap of an earlier release.

@@ -19,3 +19,5 @@ An exact fix needs owners to store the offsets that each partial row covers, whi
 refuses lower rows would notice only when a key is next split, and not at all once new events outnumber the lost ones.
 
 **Test.** `reproductions/operator/source-and-partial-backups-lower-hot-key` is expected to fail.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. The repair is now refused, because the partial task has not saved the head.

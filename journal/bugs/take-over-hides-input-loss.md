@@ -12,3 +12,5 @@ first request, and those records count as version 0. The same may apply to a sin
 **Test:** `reproductions/operator/take-over-hides-input-loss`.
 
 **Cost:** [The bug that it fixed](take-over-keeps-lowered-rows.md) is open again.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. The scan of a replaced topic now takes the versions of all its records.

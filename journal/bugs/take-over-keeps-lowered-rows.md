@@ -17,3 +17,5 @@ It also had to skip views with a retention, since `WindowOffsets.truncateAt` dis
 all result topics, and the offsets are removed before the owners' marks are durable.
 
 **Test:** The script is expected to fail. `reproductions/operator/take-over-repeats-no-rows` checks that ordinary take-overs repeat and lower no row.
+
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. No holder writes lower rows or tombstones any more. Rows that a copy lowered under an earlier release stay until their next event.

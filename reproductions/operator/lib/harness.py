@@ -267,6 +267,10 @@ def list_order_violations(rows_by_key):
     ]
 
 
+class RepairRefusedError(Exception):
+    """--accept-loss was refused, which ends a scenario: the job stays stopped."""
+
+
 class Cluster:
     """Nodes c0.. and w0.. on a directory store."""
 
@@ -390,6 +394,9 @@ class Cluster:
             f"braid {' '.join(map(str, arguments))} -> {result.returncode}:"
             f" {result.stdout.strip()[:1200]}"
         )
+        is_refused = "cannot continue without lowering" in result.stdout
+        if check and is_refused and "--accept-loss" in arguments:
+            raise RepairRefusedError(result.stdout.strip())
         if check and result.returncode:
             raise RuntimeError(f"braid {arguments[0]} exited with {result.returncode}")
         return result
@@ -457,12 +464,20 @@ class Environment:
         return self.clusters[-1]
 
 
+def run_until_refusal(scenario, environment):
+    try:
+        return scenario(environment)
+    except RepairRefusedError:
+        violations = list_order_violations(environment.kafka.read_rows("results"))
+        return violations, f"the repair was refused; falling versions: {violations}"
+
+
 def run_scenario(scenario):
     """Run scenario(environment), which returns (has_bug, summary), and exit with 1, 0 or 2."""
     environment = Environment(pathlib.Path(tempfile.mkdtemp(prefix="braid-")).resolve())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
-        has_bug, summary = scenario(environment)
+        has_bug, summary = run_until_refusal(scenario, environment)
         exit_code, summary = int(bool(has_bug)), ("BUG: " if has_bug else "OK: ") + summary
     except Exception as error:
         traceback.print_exc()
