@@ -20,3 +20,70 @@ The entries below have no row, because the manual states them, or promises nothi
 Single runs without a known cause, and the growth of open scan pages, are unconfirmed. They have no row, since no test shows them.
 
 Two rows have no test: P3 on 64 or more workers needs many machines, and late reads through a new worker [did not show in a script](bugs/isolation-needs-idle-cpu.md).
+
+## The losses and wrong answers of release 0.4.1
+
+A developer (a model) who wrote none of the fixes judged the 42 issues: 13 are fixed, 8 have no possible fix, 3 are no wrong answer, and 18 are open.
+It read the proofs in [`bugs/`](bugs), the remaining expected failures and some of the changed tests, and ran nothing. A fix without a test counts as open.
+
+### Fixed
+
+| Issue | Test |
+| --- | --- |
+| An accepted gap hides another loss of input that precedes its repair | `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` |
+| An accepted gap without leader epochs hides a later loss of input | `GapAtUpgradeTest.storedGapHidesNoLaterLoss`, a new schedule with a stored gap |
+| A deposed Kafka leader's end offset can be accepted | `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` |
+| Replaced coordinators that miss the store but not Kafka keep granting leases | `ReplacedCoordinatorTest.replacedMajorityThatIsCutOffFromTheStoreAloneBlocksTheRecovery` |
+| A worker that was paused during a takeover can get a lease from the replaced coordinators | `ReplacedCoordinatorTest.workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout` |
+| An accepted gap can omit up to 4,095 records that Kafka still has | `AcceptedLossTest.gapOmitsNoRecordThatKafkaHas` |
+| A partial task whose replay goes unrecognized can lower hot keys | `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState`. The repair is refused. |
+| A partial task that Kafka cannot rebuild loses the events of its outage | `AcceptedLossTest.partialTaskThatKafkaCannotRebuildSkipsNoEventOfItsOutage`. The repair is refused. |
+| A view that is added before a truncation is noticed counts less than older views | `RepairIT.viewIsNotAddedBeforeASourceHasCheckedItsPartition`, a new test |
+| Nodes that get SIGTERM while their JVMs start exit with 143 | `upgrade/starting-cluster-reports-complete-stop --jvm-start`. A complete stop now exits with 0. The script was not run after the fix. |
+| A coordinator's stop reuses the outcome of the last worker's stop | `ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows`. A completed cancellation keeps its own outcome. |
+| A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
+| A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
+
+### No possible fix
+
+| Issue | Why the proof holds |
+| --- | --- |
+| Kafka 4.3 and 4.4.0 can change the outcome of input transactions | Kafka's log holds the wrong outcome, and no other copy exists. New local clusters use 4.2.2. |
+| Lost rows of expired windows are reported, but not restored | The row exists nowhere, and the input does not determine it. |
+| A deleted cluster state can return on MinIO | A returning state is the deleted version's successor. A lost write that no reachable node knows looks like one that was never sent. |
+| An added partition is missed while only brokers with stale metadata answer | It is fixed with `Describe`. Without it, the known brokers answer alike whether or not the new broker exists. |
+| A very old row of an unexpired window is deleted and repeated | The limit of 25 days is gone. In the remaining cases, no process can change `retention.ms`. |
+| A view that an earlier release added under `strict_types` counts too many records | Two job files with different correct results have the same stored plan. |
+| Milliseconds of early 1970 are read as seconds | Seconds of 2001 and those milliseconds are the same bytes. |
+| A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
+
+### No wrong answer
+
+| Issue | Reason |
+| --- | --- |
+| `APPROX_COUNT_DISTINCT` can fall slightly in a view of an earlier release | The estimate stays within its stated error, no event is lost, and one version has one value. |
+| `complete_through` lags if all nodes start while most coordinators' clocks are behind | P5 makes `complete_through` a lower bound, and one that lags is true. The row moves to the other issues. |
+| `complete_through` lags if clocks fall behind a second time | The same holds. |
+
+### Open
+
+| Issue | Reason |
+| --- | --- |
+| Rows can cover less after Kafka loses input while the tasks fail too | The proof holds where no task has evidence, or that task is down. It omits a running partial task that reaches its owner. Both tests pass only because their topic now permits unclean elections. |
+| A task restores another task's backup if an earlier release wrote it | Its test is still expected to fail. |
+| A deletion of a task's objects together with its source's can go unnoticed | The repair is now refused, but the test was deleted without a replacement. |
+| Records that a second unclean election restores can count twice | The unit test calls `requireEpoch` itself, so it passes even if `SourceTask` does not. |
+| An owner that crashes together with an unreadable partial task loses earlier split events | The repair is now refused, but the test was deleted without a replacement. |
+| A source's backup can restore an emit limit whose release no coordinator has recorded | Its test is still expected to fail. |
+| A run that is corrupted shortly before its task loses its disk cache stops that task | It is narrowed. The test passes only because it now requests a backup first. |
+| A backup needs earlier records if its source has discarded their hot sets | The cause is unchanged, and the test was deleted. |
+| A rebuild loses the `expired_count` of a task with many live windows | Its test is still expected to fail. |
+| `complete_through` stays ahead until the worker's clock is corrected too | Its test is still expected to fail. Taking the lower of the two times has not been tried. |
+| A deletion of all objects of a windowed view can go unnoticed at an upgrade | Its test is still expected to fail. |
+| `rejected_count` can be wrong after an upgrade of a job with added views | Its tests are still expected to fail. |
+| A backup that follows a job's last gap does not correct the result topic | No repair creates a lowered state now, but earlier releases have. The test was deleted. |
+| A take-over keeps the rows that the previous holder has lowered | It is narrowed to rows that an earlier release has lowered, and has no test. |
+| A copy of an earlier release's store seals windows before its take-over | Its test is still expected to fail. |
+| A copy of a job without a sink can commit the original's group offsets | The proof covers only a stopped or idle original. A running one can be detected, which has not been tried. |
+| A second cluster can take the store of a running earlier release | The proof is rejected. The two histories are alike, but demanding `braid cluster fence` is safe in both, and costs only an upgrade step. |
+| A second cluster can miss the reservation of an empty result topic | It is fixed between clusters of this release (`TopicReservationIT`). The rest has neither a test nor a proof. |

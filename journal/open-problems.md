@@ -5,10 +5,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Decoding
 
-- In a view of an earlier release, `APPROX_COUNT_DISTINCT` can [fall while its version rises](bugs/distinct-count-falls.md).
-- A view that an earlier release added under `strict_types` [counts records that fail in older views](bugs/added-strict-view-counts-rejected-records.md). A rule switch for it dropped valid records.
 - `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
-- Without `timestamp_unit`, [milliseconds of early 1970](bugs/cast-takes-seconds-as-milliseconds.md) are read as seconds.
 - The job's `rejected_count` [can omit](bugs/added-view-rejections.md#what-remains) records that only an added view rejected before an upgrade to checkpoint version 4, since the earlier
   checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
   rejects can be counted twice or not at all, if an added view's source reads it before it learns the earlier views' rule switch.
@@ -33,19 +30,14 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 - By the code, a job's topic checks wait for [its own sinks in another Kafka cluster](bugs/periodic-requests-wait-for-other-jobs-kafka.md) that is unreachable.
 - A submission with many sinks can [exceed its request timeout](bugs/many-sinks-exceed-submission-timeout.md).
-- A coordinator's stop [reuses the outcome of the last worker's stop](bugs/sink-added-without-workers-hides-incomplete-stop.md) without a new check of topics
-  with expiring windows, and after a peer's delayed notice.
 - `braid restart` waits for its timeout behind a failed source (`BraidTest`). No fix was tried: the list of tasks does not say whether a task needs that
   source, or whether the source still serves replays.
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
-- Nodes that get SIGTERM [while their JVMs start](bugs/starting-cluster-reports-complete-stop.md) exit with 143.
-- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered.
-- By the code, a rebuilt sink's full scan [can miss a lower version](bugs/take-over-hides-input-loss.md) near the start of its topic. That has not been reproduced without the undone fix.
+- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered under an earlier release.
 - A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
 - A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
-- A copy with a stale topic id [acquires a claim without fencing](bugs/stale-topic-id-skips-fence.md) the previous holder's sinks.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it or resolve its path ([details](bugs/second-cluster-displaces-earlier-release.md)).
@@ -54,10 +46,10 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Sinks
 
-- After an accepted loss of input, the scans of a job [skip no settled range](bugs/scan-finds-superseded-record.md) any more.
+- After a gap of an earlier release, the scans of a job [skip no settled range](bugs/scan-finds-superseded-record.md) any more.
+- By the code, a sink compares all its rows with the topic once if retention deletes the reservation marker of a partition without rows.
 - Rows of expired windows that Kafka lost before an upgrade to checkpoint version 3 are not found ([result truncation](result-truncation.md)).
 - After an upgrade from the first two releases, exports of a view with a retention [wait for its sinks](bugs/topic-comparison-blocks-exports.md). Each small fix would break R13.
-- A sink task with a lowered row [waits for a leader of every input partition](bugs/accepted-gap-hides-later-loss.md#second-fix-a-loss-while-the-gap-is-open).
 - Input is not slowed for a sink. With far more keys than fit in memory, an owner applies deltas faster than their rows can be
   loaded and written, so a result topic falls behind HTTP reads while the cores are saturated ([catching up](sink-catch-up.md)).
 - A sink whose local disk has failed or is too small repeats its scan for each frame, if that scan exceeds its buffer. The scan no longer grows
@@ -95,18 +87,32 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs.
 - A row of an expired window that Kafka lost before release 0.3.0 is [not reported](bugs/result-loss-precedes-upgrade.md).
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
-- An accepted gap can [lose more than Kafka has lost](bugs/accepted-gap-loses-more-than-kafka.md).
-- An accepted gap [hides another loss of input](bugs/accepted-gap-hides-later-loss.md) that precedes its repair. An open gap without leader epochs also hides a later one.
-- A partial task whose [replay goes unrecognized](bugs/intact-partial-task-is-reset.md#what-remains) can lower hot keys. Recognizing a backup by its epoch reset intact tasks.
-  That includes a backup that is [restored after its source's](bugs/source-and-partial-backups-lower-hot-key.md).
-- By the code, a partial task can [skip a gap without a reset](bugs/partial-task-skips-gap-during-replay.md) in a replay that an earlier release began, or from a backup of the directly preceding epoch.
 - The deletion of an [owner](bugs/deleted-source-and-owner-lose-counts.md) or a [partial task](bugs/deleted-source-and-partial-task-lower-hot-key.md) together with its source goes unnoticed until its checkpoints are recorded, also after an upgrade.
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.
-- An owner that crashes together with an unreadable partial task [loses earlier split events](bugs/owner-crash-after-reset-loses-events.md).
-- Events can count twice after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
+- No test confirms the fix for an owner that [crashes together with an unreadable partial task](bugs/owner-crash-after-reset-loses-events.md).
+- No test confirms that a source stops after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
-- A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops that task.
+- A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops a task that has no backup yet.
+
+## Backups and skips
+
+- A refused repair names `braid submit --from`, which does not exist yet. Nor does a command that requests a backup.
+- The retention margin, the group offsets and a complete stop ignore backups, so Kafka may delete input that a backup needs. A skip refreshes no backup.
+- An owner with a retention does not abandon the checkpoints that it skipped, since `TaskBackup.abandonSkippedCheckpoints` has no caller. One that becomes readable again can remove a published late event.
+- The manual does not describe automatic backups, and still describes copying objects by hand. Backups have no model check.
+- A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
+- A job whose gap of an earlier release is not yet in all checkpoints at the upgrade can serve lower reads once, and its sink then stops.
+- `BackupCheck` and `PassedGaps` still exist, as guards for stored gaps.
+
+## SQL
+
+- An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
+- The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
+- The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.
+- A window with a retention cannot use a [local time](time-zones.md) or the time of an array's element.
+- Two [percentiles](percentiles.md) of one column store two equal blobs.
+- Nexmark's queries have not been listed or timed.
 
 ## Dashboard
 
@@ -124,13 +130,10 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
-- `complete_through` can pass the events of an added partition while the worker of partition 0 reaches only brokers that have lost Kafka's
-  controller, if they are a majority and a silent broker may be a controller, or if it may not ask that controller ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
-- `braid cluster up` starts Kafka 4.4.0, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44). The broker shares
-  its jars with Braid's client, which needs 4.4, and 4.4.1 is not released.
-- The loss of a broker together with a dedicated active controller [stalls `complete_through` and recoveries](bugs/zone-loss-stalls-recovery.md).
-- A leader change of a transaction log with over 50 partitions can [hide a reservation](bugs/sentinel-ids-delay-submissions.md).
-- With two brokers, the loss of one that is also the active controller [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md) for 25 to 40 s.
+- In a stored job without `Describe` on the Kafka cluster, `complete_through` can pass the events of an added partition ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
+- A local cluster that Kafka 4.4.0 has formatted keeps that release, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44).
+- The loss of Kafka's active controller [stalls `complete_through` and recoveries](kafka-end-offsets.md#the-controllers-confirmation) for up to 40 s.
+- Simultaneous submissions to this release and an earlier one can [both reserve a topic](topic-reservations.md#earlier-releases).
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
@@ -177,7 +180,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - The recorder can take its last sample during a planned move, which then fails the check of P1 that every task runs. That happened in one of those runs.
 - On those machines a kill misses its goal in two of three runs, with up to 2.4 s in the topic. An isolated worker took 4.1 s in the topic in a burst.
 - A coordinator that was cut off or down [reports wrong durations](bugs/recovery-duration-is-wrong.md) in the job's `recoveries`.
-- A worker that was paused during a takeover can [get a lease from the replaced coordinators](bugs/replaced-majority-keeps-granting.md), although it misses Kafka.
 - Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
@@ -222,6 +224,9 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 ## Scale
 
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
+- The [stub cluster](cheap-scale-tests.md) has run to its end with at most 100 workers. With 2,000 on 4 saturated cores, the submission failed.
+- The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
+- `scale-run` has one MinIO server and one verifier, and starts no replacement for a killed machine. No event has a seeded key.
 
 ## Security
 
@@ -229,10 +234,8 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Limits of Kafka and the store
 
-- A [deposed leader's end offset](bugs/deposed-leader-end-offset.md) can be accepted.
 - [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [very old row of an unexpired window](bugs/future-window-row-deleted.md#what-remains) is deleted and repeated.
 - A deletion of rows that have just expired is [reported as a loss](bugs/trimmed-expired-rows-count-as-loss.md).
-- An update [adds a view](bugs/view-added-before-truncation-repair.md) without `start_from` after a truncation that no source has reported yet.
 - No sink can read back a batch that [exceeds its consumer quota](bugs/consumer-quota-stalls-scan.md).
 - On MinIO, a [deleted cluster state can return](bugs/deleted-cluster-state-returns.md).
 
@@ -241,15 +244,23 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 These cases remain after fixes. Each has a test that is expected to fail.
 
 - A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
-- A cluster that is down for 7 days [loses the reservations](bugs/reservation-expires.md) of its empty topics.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 
 ## Weakened checks
 
-Each of these was relaxed after a failing run, and has not been restored.
+Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - While most coordinators' clocks are behind, `Convergence` allows `complete_through` to [lag by drift, freezes and the steps of workers' clocks](bugs/one-coordinator-clock-behind.md#what-remains).
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - Overlap seed 2000000002 is an expected failure in `SeedRunTest`. An added control message changed its schedule, so that a source [stops for a move while the store fails](bugs/store-outage-stops-moving-task.md). An event then takes 2,148 ms.
 - `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs, and have no replacements yet.
 - Random truncations always hit a checkpointed record, and some truncation schedules drop read replies until the sink fails.
+- `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs (1c7e3d1c). `SkipScheduleTest.backupFromBeforeASkipIsRefused` covers one kind of their schedules.
+  None covers a backup across a reset or a lowered row that an earlier release has stored.
+- `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
+- Schedules that end in `RepairOutcomes.assertRefused` accept any refusal and any failed task. They check no cause, and do not continue with a new job.
+- Random truncations always remove a checkpointed record or nothing, and `RepairOutcomes.runUntilSinkFindsLoss` drops read replies. Both hide the [lower reads after a loss without evidence](bugs/input-truncation-lowers-versions.md).
+- The two former expected failures of `TopicChangeTest` now permit unclean elections. No test has their schedules on a default topic, where they would still fail.
+- `CorruptionTest.aCorruptRunThatBothCheckpointsReferenceLosesNoRow` requests a backup first, and `LeaderEpochHistoryTest` calls `requireEpoch` itself.
+- `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
+- `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
