@@ -2,6 +2,7 @@ package dev.braid.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,9 +76,10 @@ public record Route(
             });
   }
 
-  /** Refuses any field in a body that the handler does not read. */
+  /** Refuses any field in a JSON object that the handler does not read. */
   void checkUnusedBody(byte[] body) {
-    if (fieldNames.isEmpty() && body.length > 0 && requiredAccess != Access.PUBLIC) {
+    boolean isUnused = fieldNames.isEmpty() && body.length > 0 && requiredAccess != Access.PUBLIC;
+    if (isUnused && new String(body, StandardCharsets.UTF_8).stripLeading().startsWith("{")) {
       var unusedBody = parseBody(body);
     }
   }
