@@ -20,7 +20,7 @@ Only then does a walk over the tree work out whether `CASE`, `COALESCE`, `AND`, 
 
 **Case mapping is limited to old Unicode blocks.** `Character.toUpperCase` follows the JDK's Unicode version, so a key could
 differ between workers. The checksum of our mapping over all code points is the same on JDK 17 and 25. Time zones are
-refused for the same reason.
+refused for the same reason. They were [added later](time-zones.md), with stored rules.
 
 **A plan pins each jar by its SHA-256,** and classes are defined from the bytes that were hashed. Putting jars on the class
 path would allow one version only, mix their libraries with ours, and let a replaced file change a running job. An
