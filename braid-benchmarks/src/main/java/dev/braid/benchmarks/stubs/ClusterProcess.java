@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 record ClusterProcess(String id, Role role, Process process, Path logFile) {
   enum Role {
-    COORDINATOR("c", 2048, 4),
+    COORDINATOR("c", 4096, 4),
     SOURCE_WORKER("s", 1024, 2),
     OWNER_WORKER("o", 1024, 2),
     STUBS("stubs-", 2048, 2);

@@ -35,17 +35,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The processes of a cluster with TLS on loopback addresses. Closing it kills them. */
+/** The processes of a cluster on loopback addresses. Closing it kills them. */
 final class StubCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  private static final int COORDINATOR_COUNT = 3;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int MAX_STUBS_PER_PROCESS = 400;
-  private static final int MAX_SOCKETS_PER_PROCESS = 12_000;
+  private static final int MAX_STUBS_PER_PROCESS = 1000;
+  private static final int MAX_SOCKETS_PER_PROCESS = 16_000;
 
-  /** Two listeners, and each coordinator's connections for control traffic and HTTP. */
-  private static final int BASE_SOCKETS_PER_STUB = 2 + 3 * COORDINATOR_COUNT;
+  private static final int LISTENERS_PER_STUB = 2;
+
+  /** One connection for control traffic, and two for HTTP. */
+  private static final int SOCKETS_PER_STUB_AND_COORDINATOR = 3;
 
   private final StubClusterOptions options;
   private final Path directory;
@@ -53,7 +54,7 @@ final class StubCluster implements AutoCloseable {
   private final List<String> nodeJvmOptions;
   private final Map<String, String> secrets;
   private final Credentials credentials;
-  private final int firstPort = LoopbackPorts.findFreeRange(2 * COORDINATOR_COUNT, Set.of());
+  private final int firstPort;
   private final BraidClient client;
   private final List<ClusterProcess> processes = new CopyOnWriteArrayList<>();
   private final Map<String, URI> urlsById = new HashMap<>();
@@ -63,6 +64,7 @@ final class StubCluster implements AutoCloseable {
       throws IOException, GeneralSecurityException {
     this.options = options;
     this.directory = directory;
+    firstPort = LoopbackPorts.findFreeRange(2 * options.coordinatorCount, Set.of());
     nodeJvmOptions = new ArrayList<>(options.jvmOptions);
     if (minio == null) {
       storage = "file://" + Files.createDirectory(directory.resolve("store")).toRealPath();
@@ -72,14 +74,21 @@ final class StubCluster implements AutoCloseable {
     }
     String secret = UUID.randomUUID().toString();
     String token = UUID.randomUUID().toString();
-    secrets = Map.of("BRAID_CLUSTER_SECRET", secret, "BRAID_ADMIN_TOKEN", token);
+    secrets =
+        options.usesTls
+            ? Map.of("BRAID_CLUSTER_SECRET", secret, "BRAID_ADMIN_TOKEN", token)
+            : Map.of();
     ClusterAuthority authority =
         new ClusterAuthority(Secret.parseList(secret, "the cluster secret").get(0));
     Path caFile = Files.writeString(directory.resolve("ca.pem"), authority.formatCertificate());
     credentials = new Credentials(null, caFile, Map.of("BRAID_TOKEN", token));
     client =
         new BraidClient(
-            List.of(URI.create("https://" + formatAddress(COORDINATOR_COUNT))), credentials);
+            List.of(
+                URI.create(
+                    (options.usesTls ? "https://" : "http://")
+                        + formatAddress(options.coordinatorCount))),
+            credentials);
     try (InputStream input = NodeJvmOptions.class.getResourceAsStream("node-jvm.options")) {
       Files.copy(input, directory.resolve("jvm.options"));
     }
@@ -89,20 +98,23 @@ final class StubCluster implements AutoCloseable {
    * Returns once all workers are live. Placement gives the sources to those that register first.
    */
   void startNodes() throws IOException {
-    for (int index = 0; index < COORDINATOR_COUNT; index++) {
+    for (int index = 0; index < options.coordinatorCount; index++) {
       startNode(
           Role.COORDINATOR,
           index,
           List.of(
               "coordinator",
               "--listen=" + formatAddress(index),
-              "--http-listen=" + formatAddress(COORDINATOR_COUNT + index)));
+              "--http-listen=" + formatAddress(options.coordinatorCount + index)));
     }
     startWorkers(Role.SOURCE_WORKER, options.sourceWorkerCount);
     waitForWorkers(options.sourceWorkerCount);
     startWorkers(Role.OWNER_WORKER, options.ownerWorkerCount);
     int socketsPerStub =
-        BASE_SOCKETS_PER_STUB + options.sourceWorkerCount + options.ownerWorkerCount;
+        LISTENERS_PER_STUB
+            + SOCKETS_PER_STUB_AND_COORDINATOR * options.coordinatorCount
+            + options.sourceWorkerCount
+            + options.ownerWorkerCount;
     int stubsPerProcess = Math.min(MAX_STUBS_PER_PROCESS, MAX_SOCKETS_PER_PROCESS / socketsPerStub);
     startStubs(0, StubProcess.WORKERS_PER_RACK);
     for (int index = StubProcess.WORKERS_PER_RACK;
@@ -220,13 +232,16 @@ final class StubCluster implements AutoCloseable {
     startJvm(id, role, arguments);
   }
 
-  /** Stubs skip the optimizing compiler and its profiling, which take cores from the real nodes. */
+  /** G1's write barriers and concurrent threads would take cores from the real nodes. */
   private void startStubs(int firstIndex, int count) throws IOException {
     startJvm(
         Role.STUBS.idPrefix + firstIndex,
         Role.STUBS,
         List.of(
-            "-XX:TieredStopAtLevel=1",
+            "-XX:-UseG1GC",
+            "-XX:+UseParallelGC",
+            "-Xms1g",
+            "-Xmn256m",
             StubProcess.class.getName(),
             "--first-index=" + firstIndex,
             "--count=" + count));
@@ -242,7 +257,7 @@ final class StubCluster implements AutoCloseable {
     command.addAll(arguments);
     command.add("--storage=" + storage);
     command.add(
-        IntStream.range(0, COORDINATOR_COUNT)
+        IntStream.range(0, options.coordinatorCount)
             .mapToObj(this::formatAddress)
             .collect(Collectors.joining(",", "--coordinators=", "")));
     Path logFile = directory.resolve(id + ".log");

@@ -35,7 +35,7 @@ public final class StubClusterCommand implements Callable<Integer> {
   @Mixin private StubClusterOptions options = new StubClusterOptions();
 
   @Option(names = "--rate", description = "Events a second in the phase `load`.")
-  private int eventsPerSecond = 100_000;
+  private int eventsPerSecond = 10_000;
 
   @Option(names = "--window", description = "The length of the phases `no-job`, `idle` and `load`.")
   private Duration window = Duration.ofSeconds(30);

@@ -13,11 +13,19 @@ final class StubClusterOptions {
   @Option(names = "--workers", description = "All workers, real ones and stubs.")
   int workerCount = 2000;
 
+  @Option(names = "--coordinators", description = "Each adds as many heartbeats for the stubs.")
+  int coordinatorCount = 1;
+
+  @Option(
+      names = "--tls",
+      description = "Uses TLS. 2,000 workers then need 10,000 handshakes and more.")
+  boolean usesTls;
+
   @Option(names = "--source-workers", description = "Real workers for the sources.")
-  int sourceWorkerCount = 8;
+  int sourceWorkerCount = 1;
 
   @Option(names = "--owner-workers", description = "Real workers for other tasks.")
-  int ownerWorkerCount = 2;
+  int ownerWorkerCount = 1;
 
   @Option(
       names = "--partitions",
@@ -47,6 +55,10 @@ final class StubClusterOptions {
   }
 
   void checkCounts() {
+    if (!List.of(1, 3, 5).contains(coordinatorCount)) {
+      throw new CommandException(
+          "--coordinators is %d, expected 1, 3 or 5".formatted(coordinatorCount));
+    }
     if (sourceWorkerCount < 1
         || ownerWorkerCount < 1
         || getPartitionCount() < 1

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,9 +35,12 @@ public final class StubProcess implements Callable<Integer> {
   static final String LAPSE_PREFIX = "lease lapsed: ";
   static final String DELAY_PREFIX = "control loop delay in ms: ";
 
-  private static final long POLL_INTERVAL_MILLIS = 10;
+  private static final String ID_PREFIX = "stub-";
+  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final long ROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int MAX_JOINING_COUNT = 20;
   private static final int POOL_THREAD_COUNT = 2;
-  private static final int WORKERS_PER_LOOP = 100;
+  private static final int WORKERS_PER_LOOP = 1000;
   private static final long MIN_LOGGED_DELAY_MILLIS = 50;
 
   @Option(names = "--first-index", required = true)
@@ -63,7 +67,8 @@ public final class StubProcess implements Callable<Integer> {
     List<StubWorker> workers = new ArrayList<>();
     BitSet leaseHolders = new BitSet();
     while (!parentExit.isDone()) {
-      if (workers.size() < workerCount) {
+      if (workers.size() < workerCount
+          && workers.size() - leaseHolders.cardinality() < MAX_JOINING_COUNT) {
         if (workers.size() % WORKERS_PER_LOOP == 0) {
           groups.add(createResources());
         }
@@ -85,7 +90,11 @@ public final class StubProcess implements Callable<Integer> {
   }
 
   static String formatId(int index) {
-    return "stub-" + index;
+    return ID_PREFIX + index;
+  }
+
+  static boolean isStub(String workerId) {
+    return workerId.startsWith(ID_PREFIX);
   }
 
   private static void logDelay(EventLoop loop) {
@@ -100,21 +109,36 @@ public final class StubProcess implements Callable<Integer> {
   }
 
   private StubWorker.Resources createResources() throws IOException {
-    SecuritySettings security =
-        new SecuritySettings(
-            readSecrets("BRAID_CLUSTER_SECRET"), readSecrets("BRAID_ADMIN_TOKEN"), List.of(), null);
-    NodeTls tls =
-        new NodeTls(security, LoopbackPorts.HOST, new BackgroundPool("tls", POOL_THREAD_COUNT));
+    NodeTls tls = System.getenv().containsKey("BRAID_CLUSTER_SECRET") ? createTls() : null;
     Executor executor = new BackgroundPool("http", POOL_THREAD_COUNT);
     return new StubWorker.Resources(
         coordinatorAddresses,
         storage,
-        EventLoop.start("control", SystemClock.INSTANCE),
-        EventLoop.start("data", SystemClock.INSTANCE),
+        startLoop("control"),
+        startLoop("data"),
         executor,
         tls,
         new NodeClient(executor, executor, tls, StorageHeader.ofStorage(storage)),
-        new StoreResources(StoreSettings.forMemoryBudget(64 << 20), DiskCache.NONE));
+        new StoreResources(StoreSettings.forMemoryBudget(64 << 20), DiskCache.NONE),
+        new StateFilter.UpdateCache());
+  }
+
+  private static NodeTls createTls() throws IOException {
+    SecuritySettings security =
+        new SecuritySettings(
+            readSecrets("BRAID_CLUSTER_SECRET"), readSecrets("BRAID_ADMIN_TOKEN"), List.of(), null);
+    return new NodeTls(security, LoopbackPorts.HOST, new BackgroundPool("tls", POOL_THREAD_COUNT));
+  }
+
+  /** The loop works in rounds, because a wake-up costs more than the message that causes it. */
+  private static EventLoop startLoop(String name) {
+    EventLoop loop = EventLoop.start(name, SystemClock.INSTANCE);
+    loop.setStateMachine(
+        () -> {
+          LockSupport.parkNanos(ROUND_INTERVAL_NANOS);
+          return 0;
+        });
+    return loop;
   }
 
   private static List<Secret> readSecrets(String variable) {

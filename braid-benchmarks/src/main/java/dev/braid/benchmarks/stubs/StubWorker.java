@@ -45,12 +45,14 @@ final class StubWorker {
       EventLoop controlLoop,
       EventLoop dataLoop,
       Executor executor,
-      NodeTls tls,
+      @Nullable NodeTls tls,
       NodeClient client,
-      StoreResources storeResources) {}
+      StoreResources storeResources,
+      StateFilter.UpdateCache updateCache) {}
 
   private final Resources resources;
   private final String address;
+  private final StateFilter stateFilter;
   private final WorkerAgent agent;
   private final StubTasks tasks;
   private @Nullable ScheduledFuture<?> scheduledStep;
@@ -61,19 +63,16 @@ final class StubWorker {
   StubWorker(String id, String rack, Resources resources) throws IOException {
     this.resources = resources;
     EventLoop dataLoop = resources.dataLoop();
+    NodeTls tls = resources.tls();
     SocketAcceptor nodeAcceptor =
         SocketAcceptor.bind(dataLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     SocketAcceptor httpAcceptor =
         SocketAcceptor.bind(dataLoop, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     address = formatAddress(nodeAcceptor);
-    Transport data =
-        new Transport(dataLoop, resources.executor(), new TaskConnections(), resources.tls());
+    stateFilter = new StateFilter(address, resources.updateCache());
+    Transport data = new Transport(dataLoop, resources.executor(), new TaskConnections(), tls);
     Transport control =
-        new Transport(
-            resources.controlLoop(),
-            resources.executor(),
-            new ControlConnections(),
-            resources.tls());
+        new Transport(resources.controlLoop(), resources.executor(), new ControlConnections(), tls);
     tasks = new StubTasks(address, dataLoop, data, this::reportTasks);
     agent =
         new WorkerAgent(
@@ -82,7 +81,11 @@ final class StubWorker {
                 new SplittableRandom(new SecureRandom().nextLong()),
                 (destination, message) -> control.sendPacket(destination, 0, message),
                 ControlSettings.DEFAULT),
-            new NodeInfo(id, address, rack, "https://" + formatAddress(httpAcceptor)),
+            new NodeInfo(
+                id,
+                address,
+                rack,
+                (tls == null ? "http://" : "https://") + formatAddress(httpAcceptor)),
             tasks.getLoopCount(),
             resources.coordinatorAddresses(),
             resources.storeResources(),
@@ -93,7 +96,11 @@ final class StubWorker {
     new WorkerRoutes(tasks, agent::getClusterState, resources.client(), resources.executor())
         .addRoutes(router, agent::isCutOff);
     router.setStorage(StorageHeader.ofStorage(resources.storage()));
-    HttpServer.startSecured(httpAcceptor, resources.tls(), List.of(dataLoop), router);
+    if (tls == null) {
+      HttpServer.start(httpAcceptor, formatAddress(httpAcceptor), List.of(dataLoop), router);
+    } else {
+      HttpServer.startSecured(httpAcceptor, tls, List.of(dataLoop), router);
+    }
     callAgent(this::scheduleLoadReports);
   }
 
@@ -184,7 +191,7 @@ final class StubWorker {
 
     @Override
     public boolean deliverPacket(int stream, byte[] packet) {
-      callAgent(() -> agent.handleMessage(packet));
+      callAgent(() -> agent.handleEnvelope(stateFilter.decodeMessage(packet)));
       return true;
     }
   }

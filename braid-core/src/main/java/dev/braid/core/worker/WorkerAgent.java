@@ -128,9 +128,13 @@ public final class WorkerAgent {
   /** Handles a coordinator's message, or throws {@link FormatException}. */
   public void handleMessage(byte[] bytes) {
     Envelope envelope = messenger.decodeMessage(bytes);
-    if (envelope == null) {
-      return;
+    if (envelope != null) {
+      handleEnvelope(envelope);
     }
+  }
+
+  /** Handles a decoded message of this cluster. */
+  public void handleEnvelope(Envelope envelope) {
     String sender = envelope.senderAddress();
     if (envelope.message() instanceof Grant grant) {
       handleGrant(sender, grant);

@@ -92,6 +92,8 @@ class ScaleRunIT {
             .runCommand(
                 "stub-cluster",
                 "--workers=32",
+                "--coordinators=3",
+                "--tls",
                 "--source-workers=1",
                 "--owner-workers=1",
                 "--parallelism=32",
