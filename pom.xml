@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.braid</groupId>
   <artifactId>braid-parent</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Braid</name>
   <description>A stream processor that recovers one failed task while the others keep running.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>braid-blackbox</artifactId>
   <description>Records what clients send and get under faults, and checks that history.</description>
