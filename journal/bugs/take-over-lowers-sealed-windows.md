@@ -16,8 +16,11 @@ holder can have published. Meanwhile the expiry requests no checkpoints for a se
 **Cost:** Expiry waits for the claims too. It already waited for the rows that a claim withholds. After a take-over, a window's version in the topic can
 rise by late events that the original had counted as expired.
 
-## What remains
+## A store of an earlier release
 
-A topic without an `ownerStorage`, from an earlier release, passes the barrier without a claim, because its sink needs rows to acquire one. A copy of such a
-store still seals windows. If the seal waited for that claim, a view without new rows would expire nothing after an ordinary upgrade.
-`ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified` is expected to fail.
+A topic without an `ownerStorage` passes the barrier without a claim, because its sink needs rows to acquire one. A copy of such a
+store still sealed windows. A seal now also needs the held claim.
+
+**Test:** `ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified`.
+
+**Cost:** After an upgrade of such a store with mostly new coordinators, a view expires no window until each of its sinks has had a row to write.

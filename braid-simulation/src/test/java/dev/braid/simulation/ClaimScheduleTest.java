@@ -165,10 +165,7 @@ class ClaimScheduleTest {
   void windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified() {
     long version = deliverLateEvent(TopicClaim.State.UNVERIFIED, UnaryOperator.identity());
 
-    expectFailure(
-        "A copy of an earlier release's store seals windows before its take-over",
-        "last version in the topic",
-        () -> assertThat(version).as("last version in the topic").isEqualTo(3));
+    assertThat(version).as("last version in the topic").isEqualTo(3);
   }
 
   /**

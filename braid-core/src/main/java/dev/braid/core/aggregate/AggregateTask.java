@@ -217,7 +217,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public boolean checkClaimBarriers() {
     for (ClaimBarrier barrier : claimBarriers) {
-      if (!barrier.checkProgress()) {
+      if (!barrier.checkPermitsSealing()) {
         return false;
       }
     }

@@ -22,6 +22,7 @@ final class ClaimBarrier {
 
   private List<Long> requiredOffsets = List.of();
   private boolean areDeltasPending;
+  private boolean isClaimHeld;
   private boolean isClaimPending;
 
   ClaimBarrier(TaskContext context, int sink, DeltaReceiver deltas, OutstandingMarkers markers) {
@@ -34,6 +35,7 @@ final class ClaimBarrier {
 
   void handlePlacement() {
     TopicClaim claim = context.getPlacement().getClaim(sink);
+    isClaimHeld = claim.isHeld();
     // The sink of an earlier release's topic needs rows to acquire the claim.
     isClaimPending =
         !claim.isHeld() && context.getTopology().results().get(sink).ownerStorage() != null;
@@ -63,6 +65,11 @@ final class ClaimBarrier {
       }
     }
     return !isClaimPending && !areDeltasPending && pendingCandidates.isEmpty();
+  }
+
+  /** Without the claim, another cluster may still publish late events of a sealed window (R13). */
+  boolean checkPermitsSealing() {
+    return checkProgress() && isClaimHeld;
   }
 
   private boolean coversRequiredOffsets(long[] cursors) {
