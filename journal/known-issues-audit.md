@@ -41,6 +41,7 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | A view that is added before a truncation is noticed counts less than older views | `RepairIT.viewIsNotAddedBeforeASourceHasCheckedItsPartition`, a new test |
 | Nodes that get SIGTERM while their JVMs start exit with 143 | `upgrade/starting-cluster-reports-complete-stop --jvm-start`. A complete stop now exits with 0. The script was not run after the fix. |
 | A coordinator's stop reuses the outcome of the last worker's stop | `ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows`. A completed cancellation keeps its own outcome. |
+| A copy of an earlier release's store seals windows before its take-over | `ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified`, fixed after the audit |
 | A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
 | A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
 
@@ -83,7 +84,6 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | `rejected_count` can be wrong after an upgrade of a job with added views | Its tests are still expected to fail. |
 | A backup that follows a job's last gap does not correct the result topic | No repair creates a lowered state now, but earlier releases have. The test was deleted. |
 | A take-over keeps the rows that the previous holder has lowered | It is narrowed to rows that an earlier release has lowered, and has no test. |
-| A copy of an earlier release's store seals windows before its take-over | Its test is still expected to fail. |
 | A copy of a job without a sink can commit the original's group offsets | The proof covers only a stopped or idle original. A running one can be detected, which has not been tried. |
 | A second cluster can take the store of a running earlier release | The proof is rejected. The two histories are alike, but demanding `braid cluster fence` is safe in both, and costs only an upgrade step. |
 | A second cluster can miss the reservation of an empty result topic | It is fixed between clusters of this release (`TopicReservationIT`). The rest has neither a test nor a proof. |

@@ -35,7 +35,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
 - A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered under an earlier release.
-- A copy of an earlier release's store [seals windows before its take-over](bugs/take-over-lowers-sealed-windows.md#what-remains).
 - A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
