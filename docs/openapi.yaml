@@ -200,6 +200,9 @@ paths:
                 sql: { type: string }
                 parameters: { type: object, additionalProperties: { type: string } }
                 parallelism: { type: [integer, "null"], minimum: 1, maximum: 100000, description: Aggregate tasks for each view. }
+                from: { type: [string, "null"], description: A cancelled job from whose state the new one starts. }
+                accept_loss: { type: [boolean, "null"], description: "With `from`, starts even if the job would have `origin.losses`." }
+                resume_from: { type: [string, "null"], description: "With `from` and another input topic: `PARTITION=OFFSET,...`, `earliest` or `latest`." }
       responses:
         "201":
           description: The job is stored. Poll until its state is `running`.
@@ -653,6 +656,28 @@ components:
             type: object
             properties: { task: { type: string }, cause: { type: [string, "null"] } }
         accepted_gaps: { type: array, items: { $ref: "#/components/schemas/Gap" }, description: Oldest first. }
+        origin:
+          type: [object, "null"]
+          description: Null unless the job was submitted with `from`.
+          required: [job, state, loss_count, losses]
+          properties:
+            job: { type: string }
+            state: { type: string, enum: [copying, refused, started] }
+            loss_count: { type: integer }
+            losses:
+              type: array
+              maxItems: 10000
+              items:
+                type: object
+                required: [partition, from_offset, to_offset, cause, loss, views, tasks]
+                properties:
+                  partition: { type: integer }
+                  from_offset: { type: integer }
+                  to_offset: { type: integer, description: Where counting resumes. }
+                  cause: { type: string }
+                  loss: { type: string }
+                  views: { type: array, items: { type: string } }
+                  tasks: { type: array, items: { type: string }, description: Empty if more than eight tasks lack some of the range. }
         rule_switches:
           description: Where each source of a job from an earlier release takes the current input rules.
           type: array

@@ -96,7 +96,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Backups and skips
 
-- A refused repair names `braid submit --from`, which does not exist yet. Nor does a command that requests a backup.
+- No command requests a backup.
 - The retention margin, the group offsets and a complete stop ignore backups, so Kafka may delete input that a backup needs. A skip refreshes no backup.
 - An owner with a retention does not abandon the checkpoints that it skipped, since `TaskBackup.abandonSkippedCheckpoints` has no caller. One that becomes readable again can remove a published late event.
 - The manual does not describe automatic backups, and still describes copying objects by hand. Backups have no model check.

@@ -50,11 +50,15 @@ public final class Simulation {
   private final String jobName;
 
   public Simulation(Scenario scenario, SimulationContext context) {
-    this(scenario, context, "job", null);
+    this(scenario, context, "job", null, /* sharesInput= */ false);
   }
 
   private Simulation(
-      Scenario scenario, SimulationContext context, String jobName, @Nullable Simulation first) {
+      Scenario scenario,
+      SimulationContext context,
+      String jobName,
+      @Nullable Simulation first,
+      boolean sharesInput) {
     this.jobName = jobName;
     JobShape shape = scenario.job();
     this.scenario = scenario;
@@ -67,8 +71,13 @@ public final class Simulation {
             shape.hasAllAggregates(),
             shape.window());
     SimulatedKafka kafka =
-        new SimulatedKafka(context, scenario.maxFetchOffsetCount(), this::handleResult);
-    for (int partition = 0; partition < shape.partitionCount(); partition++) {
+        sharesInput
+            ? requireNonNull(first).getKafka()
+            : new SimulatedKafka(context, scenario.maxFetchOffsetCount(), this::handleResult);
+    kafka.setResultListener(this::handleResult);
+    for (int partition = kafka.getInputLogs().size();
+        partition < shape.partitionCount();
+        partition++) {
       kafka.addInputPartition(shape.startOffset());
     }
     infrastructure =
@@ -79,7 +88,8 @@ public final class Simulation {
                 ? first.getBucket()
                 : new SimulatedBucket(context, scenario.storeLatencyNanos()),
             kafka);
-    producer = new EventProducer(context, kafka, job);
+    producer =
+        sharesInput ? requireNonNull(first).producer : new EventProducer(context, kafka, job);
     monitor = new TaskMonitor(this, context);
     if (first == null) {
       cluster =
@@ -97,7 +107,14 @@ public final class Simulation {
 
   /** Returns a job of the same shape on this cluster, with its own Kafka, events and checkers. */
   Simulation createSecondJob() {
-    return new Simulation(scenario, context, "second", this);
+    return new Simulation(scenario, context, "second", this, /* sharesInput= */ false);
+  }
+
+  /**
+   * Returns a job with this one's cluster, input and events, and with its own results and checkers.
+   */
+  Simulation createSuccessor(String name) {
+    return new Simulation(scenario, context, name, this, /* sharesInput= */ true);
   }
 
   /** Starts all nodes, submits the job, and returns once the first worker knows of it. */
@@ -122,6 +139,11 @@ public final class Simulation {
             });
     JobSubmission submission = createSubmission(plan);
     cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
+    startObserving();
+  }
+
+  /** Starts the monitor and the reads, once the first worker knows of the submitted job. */
+  void startObserving() {
     runUntil("a worker knows the job", () -> monitor.findTopology() != null);
     monitor.startPolling();
     client.startReading();

@@ -116,6 +116,7 @@ public final class TaskMonitor implements TaskObserver {
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
     for (JobPlacement job : assignment.jobs()) {
       if (topology == null
+          || (topology.awaitsStart() && !job.getTopology().awaitsStart())
           || countSwitchChanges(job.getTopology()) > countSwitchChanges(topology)
           || job.getTopology().countTasks() > topology.countTasks()
           || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {

@@ -145,6 +145,18 @@ final class ScriptedJob {
     partials = router.listCandidates(owner);
   }
 
+  /** Wraps {@code successor}, which starts from the state of {@code original}. */
+  ScriptedJob(ScriptedJob original, Simulation successor) {
+    simulation = successor;
+    faults = successor.getFaults();
+    key = original.key;
+    owner = original.owner;
+    sink = original.sink;
+    partials = original.partials;
+    sinkPlans = original.sinkPlans;
+    coldEventCount = original.coldEventCount;
+  }
+
   /** Appends events of {@link #key} to partition 0. The key is hot after a whole block of them. */
   void produceKeyEvents(int eventCount) {
     for (int index = 0; index < eventCount; index++) {

@@ -13,6 +13,16 @@ public interface TaskStoreOpener {
   /** Returns an idle preloader. It ignores the epoch of {@code specification}. */
   StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep);
 
+  /**
+   * Starts to copy the state of {@code original}, whose job is stopped, to the store of {@code
+   * specification}.
+   */
+  TaskStateCopy openCopy(
+      StoreSpecification specification,
+      StoreSpecification original,
+      TaskStateCopy.MetadataConverter converter,
+      Runnable requestStep);
+
   /** Returns the worker's disk cache, which also holds the temporary files of tasks. */
   DiskCache getDiskCache();
 }

@@ -63,14 +63,26 @@ public final class BraidClient {
   /** Stores a job and returns its status, without waiting for its tasks. */
   public JsonNode submitJob(
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
-    String body = formatJob(name, sql, parameters, parallelism);
+    return submitJob(name, sql, parameters, parallelism, Map.of());
+  }
+
+  /** {@code originFields} are the request's fields for a start from another job's state. */
+  public JsonNode submitJob(
+      String name,
+      String sql,
+      Map<String, String> parameters,
+      @Nullable Integer parallelism,
+      Map<String, Object> originFields) {
+    ObjectNode fields = formatJob(name, sql, parameters, parallelism);
+    originFields.forEach((field, value) -> fields.set(field, Json.MAPPER.valueToTree(value)));
+    String body = fields.toString();
     return transport.sendRequest(new ApiRequest("POST", "/v1/jobs", body, false, CHANGE_TIMEOUT));
   }
 
   /** Adds the new views and sinks of {@code sql} to a job, without waiting for their tasks. */
   public JsonNode updateJob(
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
-    String body = formatJob(name, sql, parameters, parallelism);
+    String body = formatJob(name, sql, parameters, parallelism).toString();
     return transport.sendRequest(
         new ApiRequest(
             "PUT",
@@ -80,11 +92,11 @@ public final class BraidClient {
             CHANGE_TIMEOUT));
   }
 
-  private static String formatJob(
+  private static ObjectNode formatJob(
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
     ObjectNode body = Json.MAPPER.createObjectNode().put("name", name).put("sql", sql);
     body.put("parallelism", parallelism).set("parameters", Json.MAPPER.valueToTree(parameters));
-    return body.toString();
+    return body;
   }
 
   /** Returns the job's status once every task runs. Throws as soon as the job cannot run. */
@@ -98,11 +110,22 @@ public final class BraidClient {
    */
   public JsonNode waitUntilRunning(
       String job, int minTaskCount, Duration timeout, Consumer<String> onProgress) {
+    return waitUntilRunning(job, minTaskCount, timeout, onProgress, status -> {});
+  }
+
+  /** Also passes each status to {@code statusCheck}, which may throw. */
+  public JsonNode waitUntilRunning(
+      String job,
+      int minTaskCount,
+      Duration timeout,
+      Consumer<String> onProgress,
+      Consumer<JsonNode> statusCheck) {
     Deadline deadline = new Deadline(timeout);
     String progress;
     do {
       try {
         JsonNode status = getJob(job);
+        statusCheck.accept(status);
         String state = status.path("state").asText();
         int taskCount = status.path("task_count").asInt();
         boolean isEveryTaskRunning =
@@ -118,6 +141,9 @@ public final class BraidClient {
         progress =
             "its state is %s, and %s of %s tasks run"
                 .formatted(state, status.path("running_task_count"), status.path("task_count"));
+        if (status.at("/origin/state").asText().equals("copying")) {
+          progress = "its tasks copy the state of job " + status.at("/origin/job").asText();
+        }
         if (!status.path("problems").isEmpty()) {
           progress += ". " + status.at("/problems/0/message").asText();
         }

@@ -56,6 +56,17 @@ public final class StatusCommand implements Runnable {
         "Accepted gaps", gaps, output, "accepted_at", "cause", "partition", "loss", "tasks");
   }
 
+  static void printOrigin(JsonNode origin, PrintWriter output) {
+    printSection(
+        "Losses at the start from job " + origin.path("job").asText(),
+        origin.path("losses"),
+        output,
+        "cause",
+        "loss",
+        "views",
+        "tasks");
+  }
+
   private static void printCluster(JsonNode status, PrintWriter output) {
     output.println("Workers:");
     Table.ofObjects(status.path("workers"), "id", "rack", "state", "task_count", "url")
@@ -98,6 +109,7 @@ public final class StatusCommand implements Runnable {
         "rejected_count");
     printSection("Failures", status.path("failures"), output, "task", "cause");
     printGaps(status.path("accepted_gaps"), output);
+    printOrigin(status.path("origin"), output);
     printSection("Expiry", status.path("expiry"), output, "view", "horizon", "expired_count");
     printSection(
         "Input rule switches", status.path("rule_switches"), output, "task", "offset", "state");

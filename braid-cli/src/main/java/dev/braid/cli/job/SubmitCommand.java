@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
 public final class SubmitCommand implements Runnable {
   @Spec private CommandSpec spec;
   @Mixin private JobFileOptions jobFile;
+  @Mixin private OriginOptions originOptions;
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
@@ -46,6 +47,7 @@ public final class SubmitCommand implements Runnable {
 
   @Override
   public void run() {
+    Map<String, Object> originFields = originOptions.toRequestFields(isUpdate);
     Map<String, String> defaultParameters =
         clientOptions
             .findLocalManifest()
@@ -58,7 +60,7 @@ public final class SubmitCommand implements Runnable {
     JsonNode stored =
         isUpdate
             ? client.updateJob(jobName, jobFile.getText(), parameters, parallelism)
-            : client.submitJob(jobName, jobFile.getText(), parameters, parallelism);
+            : client.submitJob(jobName, jobFile.getText(), parameters, parallelism, originFields);
     for (JsonNode warning : stored.path("warnings")) {
       spec.commandLine()
           .getErr()
@@ -71,12 +73,14 @@ public final class SubmitCommand implements Runnable {
             jobName,
             stored.path("task_count").asInt(),
             timeout,
-            clause -> progress.maybePrint(() -> "Waiting for " + jobName + ": " + clause));
+            clause -> progress.maybePrint(() -> "Waiting for " + jobName + ": " + clause),
+            current -> OriginOptions.checkNotRefused(client, current));
     outputOptions.printResult(
         status,
-        output ->
-            output.println(
-                "Job " + jobName + " runs with " + status.path("task_count") + " tasks."));
+        output -> {
+          output.println("Job " + jobName + " runs with " + status.path("task_count") + " tasks.");
+          StatusCommand.printOrigin(status.path("origin"), output);
+        });
   }
 
   private String getBaseName() {

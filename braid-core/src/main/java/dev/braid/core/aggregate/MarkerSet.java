@@ -1,5 +1,6 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.core.metadata.StoredMarkers;
 import dev.braid.core.metadata.StoredMarkers.Entry;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -12,8 +13,7 @@ import java.util.List;
 
 /** The markers that the rows of one partial task do not cover yet. */
 final class MarkerSet {
-  /** In place of a key's hash, this marks every key. */
-  static final long ALL_KEYS = Long.MIN_VALUE;
+  static final long ALL_KEYS = StoredMarkers.ALL_KEYS;
 
   private final Long2ObjectMap<Int2LongMap> endOffsetsByKey = new Long2ObjectOpenHashMap<>(0);
   private int entryCount;

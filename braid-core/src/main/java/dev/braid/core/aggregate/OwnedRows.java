@@ -150,7 +150,7 @@ final class OwnedRows implements PageServer.Rows {
         expiry == null
             ? taskCompleteThroughMillis
             : expiry.limitCompleteThrough(key, taskCompleteThroughMillis);
-    int candidateMask = computeResult(words, blobs);
+    int candidateMask = computeResult(key, key.length, words, blobs);
     return words[RowLayout.VERSION] == 0
         ? new ReadResult(
             ReadResult.Status.ABSENT, new long[0], Blobs.NONE, completeThroughMillis, 0)
@@ -182,9 +182,12 @@ final class OwnedRows implements PageServer.Rows {
       return false;
     }
     table.readBlobs(row, blobBuffer);
-    computeResult(rowBuffer, blobBuffer);
-    EntryCodec.writeEntry(
-        entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
+    computeResult(keyBuffer.getArray(), keyBuffer.size(), rowBuffer, blobBuffer);
+    // A row may consist of an earlier job's slots alone.
+    if (rowBuffer[RowLayout.VERSION] > 0) {
+      EntryCodec.writeEntry(
+          entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
+    }
     if (rowBuffer[viewWidth + mark] != clearedValue) {
       addToMark(
           mark,
@@ -216,9 +219,9 @@ final class OwnedRows implements PageServer.Rows {
    * Turns a whole row into the published {@code words} and {@link #resultBlobs}. Returns the result
    * of {@link Slots#mergeSlots}.
    */
-  private int computeResult(long[] words, byte[][] rowBlobs) {
+  private int computeResult(byte[] key, int keyLength, long[] words, byte[][] rowBlobs) {
     System.arraycopy(rowBlobs, 0, resultBlobs, 0, resultBlobs.length);
-    int candidateMask = slots.mergeSlots(rowBlobs, words, resultBlobs);
+    int candidateMask = slots.mergeSlots(key, keyLength, rowBlobs, words, resultBlobs);
     viewLayout.computeResults(resultBlobs);
     return candidateMask;
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * varint  revision
  * varint  slot count
- * for each slot: varints of the candidate and its reset count, the words, and the blobs
+ * for each slot: varints of the candidate and of jobGeneration * 2^32 + resetCount,
+ *   the words, and the blobs
  * </pre>
  *
  * @param revision rises with each change, so that merging two encoded lists selects the newer
@@ -27,14 +28,17 @@ record SlotList(long revision, List<Slot> slots) {
    * The last row that the owner took from a partial task.
    *
    * @param resetCount how often a repair had reset that task when it sent the row
+   * @param jobGeneration the number of jobs that had the row before the one of that task
    */
-  record Slot(int candidate, long resetCount, long[] words, byte[][] blobs) {
+  record Slot(int candidate, int jobGeneration, long resetCount, long[] words, byte[][] blobs) {
     long getVersion() {
       return words[RowLayout.VERSION];
     }
 
     boolean hasSameSender(Slot other) {
-      return candidate == other.candidate && resetCount == other.resetCount;
+      return candidate == other.candidate
+          && jobGeneration == other.jobGeneration
+          && resetCount == other.resetCount;
     }
   }
 
@@ -45,10 +49,13 @@ record SlotList(long revision, List<Slot> slots) {
     ByteReader reader = new ByteReader(blob);
     SlotList list = new SlotList(reader.readVarLong(), new ArrayList<>());
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      int candidate = reader.readVarInt();
+      long sender = reader.readVarLong();
       Slot slot =
           new Slot(
-              reader.readVarInt(),
-              reader.readVarLong(),
+              candidate,
+              (int) (sender >>> Integer.SIZE),
+              (int) sender,
               new long[layout.getWidth()],
               Blobs.createBlobs(layout.getBlobCount()));
       reader.readWords(slot.words(), 0, layout.getWidth());
@@ -80,7 +87,7 @@ record SlotList(long revision, List<Slot> slots) {
     writer.writeVarLong(slots.size());
     for (Slot slot : slots) {
       writer.writeVarLong(slot.candidate());
-      writer.writeVarLong(slot.resetCount());
+      writer.writeVarLong((long) slot.jobGeneration() << Integer.SIZE | slot.resetCount());
       writer.writeWords(slot.words(), 0, slot.words().length);
       Blobs.writeBlobs(slot.blobs(), writer);
     }

@@ -9,7 +9,9 @@ import dev.braid.core.metadata.StoredSlots;
 import dev.braid.core.metadata.StoredWindowCounts;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.WindowKey;
 import dev.braid.state.Horizon;
+import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
@@ -47,6 +49,14 @@ final class Slots {
   /** For each candidate, how often a repair has reset it. */
   private long[] resetCounts;
 
+  /**
+   * See {@link StoredSlots#baseSealMillis}. Its length is this job's {@link Slot#jobGeneration}.
+   */
+  private long[] baseSealMillis = new long[0];
+
+  /** Null unless the view has a retention. */
+  private final @Nullable KeyTime windowEnd;
+
   private long keyCount;
 
   Slots(TaskStore store, ViewPlan view, OwnedRowLayout rowLayout, List<TaskId> candidates) {
@@ -54,6 +64,7 @@ final class Slots {
     this.table = store.getLazyTable();
     this.layout = rowLayout.view();
     this.candidates = candidates;
+    this.windowEnd = view.findExpiringWindow().map(WindowKey::createEndParser).orElse(null);
     this.zeroDelta = new long[rowLayout.getWidth()];
     this.rowBuffer = new long[rowLayout.getWidth()];
     this.blobBuffer = Blobs.createBlobs(rowLayout.getBlobCount());
@@ -69,6 +80,7 @@ final class Slots {
   void restoreFrom(StoredSlots stored) {
     resetCounts = stored.resetCounts().clone();
     keyCount = stored.keyCount();
+    baseSealMillis = stored.baseSealMillis();
     if (windowCounts != null) {
       windowCounts.restoreFrom(stored.windowCounts());
     }
@@ -79,7 +91,8 @@ final class Slots {
     return new StoredSlots(
         resetCounts.clone(),
         keyCount,
-        windowCounts == null ? StoredWindowCounts.EMPTY : windowCounts.captureState());
+        windowCounts == null ? StoredWindowCounts.EMPTY : windowCounts.captureState(),
+        baseSealMillis);
   }
 
   /**
@@ -113,7 +126,7 @@ final class Slots {
       return Replacement.LOADING;
     }
     SlotList list = SlotList.decodeList(blobBuffer[slotBlobIndex], layout);
-    Slot slot = new Slot(candidate, resetCounts[candidate], words, blobs);
+    Slot slot = new Slot(candidate, baseSealMillis.length, resetCounts[candidate], words, blobs);
     Slot stored = list.findPredecessor(slot).orElse(null);
     if (stored != null && Arrays.equals(words, stored.words())) {
       return Replacement.UNCHANGED;
@@ -131,12 +144,15 @@ final class Slots {
    * Merges the slots among a whole row's {@code rowBlobs} into the view's {@code total} and {@code
    * totalBlobs}. Returns a bit for each candidate that has one.
    */
-  int mergeSlots(byte[][] rowBlobs, long[] total, byte[][] totalBlobs) {
+  int mergeSlots(byte[] key, int keyLength, byte[][] rowBlobs, long[] total, byte[][] totalBlobs) {
     if (rowBlobs[slotBlobIndex] == null) {
       return 0;
     }
     int candidateMask = 0;
     for (Slot slot : SlotList.decodeList(rowBlobs[slotBlobIndex], layout).slots()) {
+      if (!isCounted(slot, key, keyLength)) {
+        continue;
+      }
       layout.merge(total, 0, slot.words(), 0);
       layout.mergeBlobs(totalBlobs, slot.blobs(), 0);
       candidateMask |= 1 << slot.candidate();
@@ -163,6 +179,18 @@ final class Slots {
 
   long countKeys() {
     return keyCount;
+  }
+
+  /**
+   * An earlier job's slot may be ahead of the partial task's base checkpoint, and would then fall.
+   * It counts only if no row can replace it: a reset had frozen it, or its window was sealed in the
+   * owner's base.
+   */
+  private boolean isCounted(Slot slot, byte[] key, int keyLength) {
+    return slot.jobGeneration() == baseSealMillis.length
+        || slot.resetCount() < resetCounts[slot.candidate()]
+        || (windowEnd != null
+            && windowEnd.getTime(key, 0, keyLength) <= baseSealMillis[slot.jobGeneration()]);
   }
 
   /** Adds {@code slot} to the key's current {@code list}, and returns the new list. */
@@ -193,10 +221,11 @@ final class Slots {
       Slot slot =
           new Slot(
               candidate,
+              /* jobGeneration= */ 0,
               resetCounts[candidate],
               Arrays.copyOfRange(words, candidate * width, (candidate + 1) * width),
               Arrays.copyOfRange(blobs, candidate * blobCount, (candidate + 1) * blobCount));
-      if (slot.getVersion() > 0) {
+      if (slot.getVersion() > 0 && isCounted(slot, key, key.length)) {
         list = writeSlot(key, list, slot);
       }
     }

@@ -5,6 +5,7 @@ import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -162,6 +163,11 @@ final class WindowExpiry {
   }
 
   void start() {
+    JobOrigin origin = context.getTopology().origin();
+    if (origin != null) {
+      raiseHorizon(origin.findLostHorizon(context.getId()));
+    }
+
     // An earlier release may have expired the sealed windows without any CheckpointRecord.
     hasDurableCheckpoints = restoredSealedMillis != Horizon.NO_TIME;
     replication.start(restoredSealedMillis);

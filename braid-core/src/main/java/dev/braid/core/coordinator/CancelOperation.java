@@ -56,6 +56,9 @@ final class CancelOperation implements Operation<Boolean> {
       return false;
     }
     checkTarget(job);
+    if (mode == CancelMode.DELETE_STATE) {
+      StartPlanner.checkNotBeingCopied(state, job.getTopology(), "deleted");
+    }
     target = job;
     Phase phase = job.getDefinition().phase();
     Phase requestedPhase =

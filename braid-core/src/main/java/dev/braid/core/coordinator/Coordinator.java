@@ -31,6 +31,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -324,6 +325,19 @@ public final class Coordinator {
   /** Stores a new job, or resumes a cancelled one that has the same name and plan. */
   public void submitJob(JobSubmission submission, Callback<JobTopology> callback) {
     addOperation(new SubmitOperation(submission, environment.random()), callback);
+  }
+
+  /**
+   * Stores a job that starts from a cancelled one's state. Its {@link JobOrigin} later has the
+   * outcome.
+   */
+  public void submitDerivedJob(DerivedSubmission submission, Callback<JobTopology> callback) {
+    addOperation(new SubmitOperation(submission, environment.random()), callback);
+  }
+
+  /** Without {@code inspector}, this coordinator starts no job from another one's state. */
+  public void setInputInspector(InputInspector inspector) {
+    planner.setInputInspector(inspector);
   }
 
   /** Resumes exactly this cancelled job. Unlike a submission, it never creates a new one. */

@@ -30,14 +30,7 @@ public final class KafkaAddresses {
             .toList();
     List<ViewGroup> groups =
         job.addedGroups().stream()
-            .map(
-                group ->
-                    new ViewGroup(
-                        group.firstView(),
-                        group.source().withBootstrapServers(inputServers),
-                        group.startOffsets(),
-                        group.checksEarlierViews(),
-                        group.recompiledViews()))
+            .map(group -> group.withSource(group.source().withBootstrapServers(inputServers)))
             .toList();
     return job.withStages(
         new JobPlan(

@@ -5,6 +5,7 @@ import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Messenger;
+import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.LoadTable;
 import dev.braid.core.placement.StateChange;
@@ -33,6 +34,7 @@ final class Planner {
   private final EarlySuccessorPlanner earlySuccessors;
   private final FailoverWarmUp warmUp;
   private final JobCleaner cleaner;
+  private final StartPlanner starts;
   private final WriteScheduler scheduler;
 
   Planner(
@@ -64,7 +66,12 @@ final class Planner {
     earlySuccessors = new EarlySuccessorPlanner(clock, settings, detector);
     warmUp = new FailoverWarmUp(clock, settings);
     cleaner = new JobCleaner(store, clock, onProgress);
+    starts = new StartPlanner(store, clock);
     scheduler = new WriteScheduler(clock, settings);
+  }
+
+  void setInputInspector(InputInspector inspector) {
+    starts.setInspector(inspector);
   }
 
   /** Call it before the failure detector forgets the sessions that {@code change} revokes. */
@@ -147,6 +154,7 @@ final class Planner {
     tasks.editDraft(draft, state, crashes::isAwaitingReport);
     ruleSwitches.editDraft(draft, state);
     checkpointRecords.editDraft(draft, state);
+    starts.editDraft(draft, rank == 0);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
       moves.editDraft(draft, tasks::listCandidates, health.getImpairedSessions());

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
@@ -41,6 +42,14 @@ final class ResumeOperation implements Operation<JobTopology> {
       throw new OperationException(Reason.CONFLICT, "job " + target.name() + " is already running");
     }
 
+    StartPlanner.checkNotBeingCopied(state, job.getTopology(), "resumed");
+    JobOrigin origin = job.getTopology().origin();
+    if (origin != null && origin.state() == JobOrigin.State.REFUSED) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "job %s cannot resume, because its start from job %s was refused; delete it, and submit it again"
+              .formatted(target.name(), origin.name()));
+    }
     int resumeCount = job.getDefinition().resumeCount();
     firstResumeCount = Math.min(firstResumeCount, resumeCount);
     if (resumeCount > firstResumeCount) {

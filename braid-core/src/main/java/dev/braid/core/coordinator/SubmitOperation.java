@@ -8,6 +8,7 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
+import dev.braid.core.plan.JobPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,7 +20,17 @@ final class SubmitOperation implements Operation<JobTopology> {
   private static final int MAX_JOB_COUNT = 256;
   private static final long MAX_DEFINITION_BYTES = 24 << 20;
 
-  private final JobSubmission submission;
+  /** Creates the topology of the new job. */
+  private interface JobFactory {
+    JobTopology createTopology(ClusterState state, int id, String uniqueName);
+  }
+
+  private final String name;
+  private final JobFactory factory;
+
+  /** The plan with which a stored job resumes, or null if the name must be unused. */
+  private final @Nullable JobPlan resumedPlan;
+
   private final String uniqueName;
 
   private @Nullable ResumeOperation resumption;
@@ -28,13 +39,37 @@ final class SubmitOperation implements Operation<JobTopology> {
   private int draftedJobId;
 
   SubmitOperation(JobSubmission submission, RandomGenerator random) {
-    this.submission = submission;
-    uniqueName = submission.name() + "-" + HexFormat.of().toHexDigits(random.nextLong(), 12);
+    this(
+        submission.name(),
+        (state, id, uniqueName) ->
+            new JobTopology(
+                id,
+                submission.name(),
+                uniqueName,
+                submission.plan(),
+                submission.parallelism(),
+                submission.hotKeyPolicy(),
+                submission.input(),
+                submission.results()),
+        submission.plan(),
+        random);
+  }
+
+  SubmitOperation(DerivedSubmission submission, RandomGenerator random) {
+    this(submission.name(), submission::createTopology, null, random);
+  }
+
+  private SubmitOperation(
+      String name, JobFactory factory, @Nullable JobPlan resumedPlan, RandomGenerator random) {
+    this.name = name;
+    this.factory = factory;
+    this.resumedPlan = resumedPlan;
+    uniqueName = name + "-" + HexFormat.of().toHexDigits(random.nextLong(), 12);
   }
 
   @Override
   public String getDescription() {
-    return "submitting job " + submission.name();
+    return "submitting job " + name;
   }
 
   @Override
@@ -48,20 +83,21 @@ final class SubmitOperation implements Operation<JobTopology> {
     }
     if (drafted == null && draftedJobId > 0 && draftedJobId <= state.getHeader().lastJobId()) {
       throw new OperationException(
-          Reason.CONFLICT,
-          "job " + submission.name() + " may have been stored and deleted since the request");
+          Reason.CONFLICT, "job " + name + " may have been stored and deleted since the request");
     }
 
-    JobState job = state.findJob(submission.name());
+    JobState job = state.findJob(name);
     if (job == null || job.getDefinition().phase() == Phase.DELETING) {
       createJob(state, draft);
       return null;
     }
-    if (!job.isReadingInput()) {
-      PlanChange.checkResumption(job.getTopology(), submission.plan());
+    if (resumedPlan == null) {
+      throw new OperationException(Reason.CONFLICT, "job " + name + " already exists");
     }
-    resumption =
-        new ResumeOperation(KafkaAddresses.adoptAddresses(job.getTopology(), submission.plan()));
+    if (!job.isReadingInput()) {
+      PlanChange.checkResumption(job.getTopology(), resumedPlan);
+    }
+    resumption = new ResumeOperation(KafkaAddresses.adoptAddresses(job.getTopology(), resumedPlan));
     return resumption.evaluateState(state, draft);
   }
 
@@ -72,16 +108,7 @@ final class SubmitOperation implements Operation<JobTopology> {
           "the cluster has its limit of " + MAX_JOB_COUNT + " jobs; cancel one with delete_state");
     }
 
-    JobTopology topology =
-        new JobTopology(
-            draft.allocateJobId(),
-            submission.name(),
-            uniqueName,
-            submission.plan(),
-            submission.parallelism(),
-            submission.hotKeyPolicy(),
-            submission.input(),
-            submission.results());
+    JobTopology topology = factory.createTopology(state, draft.allocateJobId(), uniqueName);
     draftedJobId = topology.id();
     checkResultTopics(state, topology);
     draft.putJob(createDefinition(state, topology));

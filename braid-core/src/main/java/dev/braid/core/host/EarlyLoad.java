@@ -43,17 +43,19 @@ final class EarlyLoad {
             .createExecutor(
                 new TaskAssignment(assignment.jobId(), assignment.task(), epoch, false, false));
     loaded =
-        new LoadedTask(
-            environment,
-            new TaskContext(
-                services,
-                lease,
-                placement,
-                assignment.task(),
-                epoch,
-                /* isLoadedAfterFence= */ false,
-                action -> eventHandler.accept(action)),
-            /* isLoadedAfterFence= */ false);
+        topology.awaitsStart()
+            ? null
+            : new LoadedTask(
+                environment,
+                new TaskContext(
+                    services,
+                    lease,
+                    placement,
+                    assignment.task(),
+                    epoch,
+                    /* isLoadedAfterFence= */ false,
+                    action -> eventHandler.accept(action)),
+                /* isLoadedAfterFence= */ false);
   }
 
   /** Returns whether this is the load that {@code epoch} would begin with in {@code placement}. */

@@ -1,6 +1,8 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.aggregate.AggregateTask;
 import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.aggregate.PartialRowLayout;
@@ -191,6 +193,13 @@ final class LoadedTask {
   }
 
   private Task createStatefulTask(TaskStore restoredStore) {
+    if (context.getPlacement().getTopology().origin() != null
+        && restoredStore.getRestoredCheckpoint().isEmpty()) {
+      throw new PermanentFailureException(
+          "the job has started from another one's state, but the task has neither a checkpoint nor a backup",
+          Diagnosis.ofKind(Diagnosis.Kind.STATE_PRECEDES_GAP));
+    }
+
     return switch (context.getId().kind()) {
       case PARTIAL -> new PartialTask(context, restoredStore);
       case AGGREGATE -> new AggregateTask(context, restoredStore);

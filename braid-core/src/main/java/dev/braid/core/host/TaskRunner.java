@@ -43,6 +43,12 @@ final class TaskRunner {
   private final Lease lease;
   private final TaskExecutors.TaskExecutor executor;
   private final ReplayRunner replays;
+
+  /**
+   * Null unless the epoch only copies its base checkpoint. The job's start begins the next epoch.
+   */
+  private final @Nullable BaseCopyRunner baseCopy;
+
   private TaskAssignment assignment;
   private JobPlacement placement;
   private TaskState state = TaskState.RESTORING;
@@ -74,10 +80,18 @@ final class TaskRunner {
     this.executor = environment.taskExecutors().createExecutor(assignment);
     this.replays =
         new ReplayRunner(
-            assignment.task().kind() == TaskKind.SOURCE,
+            assignment.task().kind() == TaskKind.SOURCE && !placement.getTopology().awaitsStart(),
             environment.chunkBudget(),
             executor,
             this::createContext);
+    this.baseCopy =
+        placement.getTopology().awaitsStart()
+            ? new BaseCopyRunner(
+                environment.stores(),
+                placement.getTopology(),
+                assignment.task(),
+                () -> deadlineNanos = 0)
+            : null;
     this.assignment = assignment;
     this.placement = placement;
 
@@ -146,6 +160,9 @@ final class TaskRunner {
   }
 
   void handleMessage(Message message) {
+    if (baseCopy != null) {
+      return;
+    }
     if (loaded == null && state == TaskState.RESTORING) {
       handleEvent(this::maybeLoadCheckpoint);
     }
@@ -239,7 +256,24 @@ final class TaskRunner {
     return statistics;
   }
 
+  private void stepCopy(BaseCopyRunner copy, long nowNanos) {
+    long copyDeadline = copy.step(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, copyDeadline);
+    // A stop need not wait, since the next epoch continues the copy.
+    StopProgress complete =
+        new StopProgress(
+            assignment.stopRequestId(), FinalCheckpoint.DELIVERED, 0, computeSinkVersion(), 0);
+    if (assignment.needsFinalCheckpoint() && !complete.equals(stopProgress)) {
+      stopProgress = complete;
+      sendReport();
+    }
+  }
+
   private void stepTask(long nowNanos) {
+    if (baseCopy != null) {
+      stepCopy(baseCopy, nowNanos);
+      return;
+    }
     maybeLoadCheckpoint();
     LoadedTask current = loaded;
     if (current == null) {
@@ -469,6 +503,9 @@ final class TaskRunner {
 
   private void endEpoch(TaskState finalState, @Nullable String cause) {
     replays.prepareSourceEnd(finalState, diagnosis);
+    if (baseCopy != null) {
+      baseCopy.close();
+    }
     discardLoadedTask();
     endCause = cause;
     stopProgress = StopProgress.NONE;

@@ -19,4 +19,9 @@ public record HotKeyPolicy(
   public long findFirstDerivableOffset(long offset) {
     return ((offset + blockSize - 1) / blockSize + 1) * blockSize;
   }
+
+  /** Returns the first offset of the sample that the hot set of {@code block} derives from. */
+  public long findSampleOffset(long block, long startOffset) {
+    return Math.max(startOffset, (block - 1) * blockSize);
+  }
 }

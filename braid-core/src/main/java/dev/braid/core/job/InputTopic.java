@@ -34,7 +34,7 @@ public record InputTopic(
     return new InputTopic(topicId, startOffsets, groupOwnerStorage, id, formerTopicIds);
   }
 
-  InputTopic withStartOffsets(List<Long> offsets) {
+  public InputTopic withStartOffsets(List<Long> offsets) {
     return new InputTopic(topicId, offsets, groupOwnerStorage, clusterId, formerTopicIds);
   }
 

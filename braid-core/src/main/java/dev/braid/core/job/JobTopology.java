@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that determines a job's tasks and routing. During the job's life it only gains
@@ -26,6 +27,7 @@ import java.util.Objects;
  * @param addedGroups the views that were added after the submission. Group 0 has the others, with
  *     the source of {@code plan} and the offsets of {@code input}.
  * @param ruleSwitches where the sources of a job from an earlier release take the current rules
+ * @param origin null unless the job starts from the state of another one
  */
 public record JobTopology(
     int id,
@@ -39,7 +41,8 @@ public record JobTopology(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<ViewGroup> addedGroups,
     Repairs repairs,
-    RuleSwitches ruleSwitches) {
+    RuleSwitches ruleSwitches,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobOrigin origin) {
   /**
    * Version 1 of the cluster state has no {@code repairs}, and versions 1 and 2 have no {@code
    * ruleSwitches}.
@@ -84,7 +87,8 @@ public record JobTopology(
         results,
         List.of(),
         Repairs.NONE,
-        RuleSwitches.NONE);
+        RuleSwitches.NONE,
+        null);
   }
 
   /** Returns the number of source tasks in each group, which is that of the input partitions. */
@@ -202,7 +206,8 @@ public record JobTopology(
         newResults,
         newGroups,
         repairs,
-        ruleSwitches);
+        ruleSwitches,
+        origin);
   }
 
   public JobTopology withRepairs(
@@ -218,7 +223,8 @@ public record JobTopology(
         newResults,
         addedGroups,
         newRepairs,
-        ruleSwitches);
+        ruleSwitches,
+        origin);
   }
 
   public JobTopology withGroupOwnerStorage(String storage) {
@@ -237,7 +243,8 @@ public record JobTopology(
         results,
         addedGroups,
         repairs,
-        ruleSwitches);
+        ruleSwitches,
+        origin);
   }
 
   public JobTopology withRuleSwitches(RuleSwitches newSwitches) {
@@ -252,7 +259,52 @@ public record JobTopology(
         results,
         addedGroups,
         repairs,
-        newSwitches);
+        newSwitches,
+        origin);
+  }
+
+  public JobTopology withOrigin(JobOrigin newOrigin) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        input,
+        results,
+        addedGroups,
+        repairs,
+        ruleSwitches,
+        newOrigin);
+  }
+
+  /**
+   * Returns whether the job has an {@link #origin} and no planned start, so that its tasks only
+   * copy.
+   */
+  public boolean awaitsStart() {
+    return origin != null && origin.state() != JobOrigin.State.STARTED;
+  }
+
+  /**
+   * Returns as much of the {@link #origin} as is needed to locate and to decode its checkpoints.
+   */
+  public JobTopology deriveOriginal() {
+    JobOrigin original = Objects.requireNonNull(origin);
+    return new JobTopology(
+        id,
+        original.name(),
+        original.uniqueName(),
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        input,
+        original.sinkLayouts().stream().map(JobOrigin.SinkLayout::createTopic).toList(),
+        addedGroups,
+        repairs,
+        ruleSwitches,
+        null);
   }
 
   /** Returns all tasks: sources, then each view's partial and aggregate tasks, then sinks. */

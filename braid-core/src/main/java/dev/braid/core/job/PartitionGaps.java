@@ -1,6 +1,7 @@
 package dev.braid.core.job;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.routing.HotSetHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,11 +25,21 @@ public final class PartitionGaps {
 
   /** {@code topology} is that of {@linkplain JobTopology#selectGroup one group}. */
   public PartitionGaps(JobTopology topology, int partition) {
-    this.policy = topology.hotKeyPolicy();
-    this.gaps =
+    this(
+        topology.hotKeyPolicy(),
         topology.repairs().gaps().stream()
             .filter(gap -> gap.source().index() == partition && gap.tasks().isEmpty())
-            .toArray(AcceptedGap[]::new);
+            .toList());
+  }
+
+  /** {@code gaps} are those of one source. */
+  public PartitionGaps(HotKeyPolicy policy, List<AcceptedGap> gaps) {
+    this.policy = policy;
+    this.gaps = gaps.toArray(AcceptedGap[]::new);
+  }
+
+  public List<AcceptedGap> listGaps() {
+    return List.of(gaps);
   }
 
   public boolean isEmpty() {
@@ -101,6 +112,17 @@ public final class PartitionGaps {
   /** Returns the first offset from {@code offset} on whose routing a gap affects. */
   public long findFirstAffected(long offset) {
     return skipUnsplit(offset) > offset ? offset : findNextGap(offset);
+  }
+
+  /**
+   * Returns the first record that is needed to route all from {@code offset} on, in a job that
+   * begins at {@code startOffset}.
+   */
+  public long findFirstNeededOffset(HotSetHistory history, long offset, long startOffset) {
+    OptionalLong missingBlock = history.findMissingBlock(skipUnsplit(offset) / policy.blockSize());
+    return missingBlock.isPresent()
+        ? Math.min(offset, policy.findSampleOffset(missingBlock.getAsLong(), startOffset))
+        : offset;
   }
 
   /** Returns the offset of the record that Kafka now has at {@code kafkaOffset}. */

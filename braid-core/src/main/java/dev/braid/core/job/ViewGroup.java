@@ -34,6 +34,10 @@ public record ViewGroup(
     this(firstView, source, startOffsets, checksEarlierViews, List.of());
   }
 
+  public ViewGroup withSource(SourcePlan newSource) {
+    return new ViewGroup(firstView, newSource, startOffsets, checksEarlierViews, recompiledViews);
+  }
+
   /** Returns the plans that this group's sources check, given all {@code jobViews}. */
   List<ViewPlan> listCheckedViews(List<ViewPlan> jobViews) {
     return jobViews.stream()

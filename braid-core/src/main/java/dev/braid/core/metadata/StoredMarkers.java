@@ -18,6 +18,9 @@ import java.util.List;
  * @param gapCount how many of the job's accepted gaps the entries account for
  */
 public record StoredMarkers(int gapCount, List<List<Entry>> entriesByCandidate) {
+  /** In place of a key's hash, this marks every key. */
+  public static final long ALL_KEYS = Long.MIN_VALUE;
+
   /** The key's slot may lack events of {@code partition} that lie before {@code endOffset}. */
   public record Entry(long keyHash, int partition, long endOffset) {}
 

@@ -66,6 +66,11 @@ public record TaskPlacement(
         jobId, task, epoch, session, loop, unfencedSessions, newSuccessor, crash, checkpoints);
   }
 
+  public TaskPlacement withEpoch(int newEpoch) {
+    return new TaskPlacement(
+        jobId, task, newEpoch, session, loop, unfencedSessions, successor, crash, checkpoints);
+  }
+
   public TaskPlacement withCrash(CrashRecord newCrash) {
     return new TaskPlacement(
         jobId, task, epoch, session, loop, unfencedSessions, successor, newCrash, checkpoints);

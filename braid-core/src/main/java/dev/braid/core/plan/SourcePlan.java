@@ -53,7 +53,12 @@ public record SourcePlan(
   }
 
   public SourcePlan withBootstrapServers(String servers) {
-    return new SourcePlan(name, servers, topic, columns, strictTypes, startMillis, timestampUnit);
+    return withTopic(servers, topic);
+  }
+
+  public SourcePlan withTopic(String servers, String newTopic) {
+    return new SourcePlan(
+        name, servers, newTopic, columns, strictTypes, startMillis, timestampUnit);
   }
 
   public SourcePlan withStartMillis(long millis) {

@@ -53,7 +53,7 @@ public final class ResumeOffsets {
   }
 
   /** Returns the first uncounted Kafka offset of each partition of {@code job}, or refuses. */
-  List<Long> resolveOffsets(JobTopology job, TopicSnapshot topics) {
+  public List<Long> resolveOffsets(JobTopology job, TopicSnapshot topics) {
     String topic = job.plan().source().topic();
     if (!isStated()) {
       throw new IllegalArgumentException(

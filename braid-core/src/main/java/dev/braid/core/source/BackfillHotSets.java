@@ -36,11 +36,8 @@ final class BackfillHotSets {
 
   /** Returns the first record that is needed to route all records from {@code offset} on. */
   long findFirstNeededOffset(long offset) {
-    OptionalLong missingBlock =
-        history.findMissingBlock(gaps.skipUnsplit(offset) / policy.blockSize());
-    return missingBlock.isPresent()
-        ? Math.min(offset, getSampleOffset(missingBlock.getAsLong()))
-        : offset;
+    return gaps.findFirstNeededOffset(
+        history, offset, topology.input().startOffsets().get(partition));
   }
 
   /** Returns where reading has to begin for a piece that starts at {@code fromOffset}. */
@@ -114,9 +111,7 @@ final class BackfillHotSets {
     return history.hasHotSet(offset / policy.blockSize());
   }
 
-  /** Returns the first offset of the sample that the hot set of {@code block} derives from. */
   private long getSampleOffset(long block) {
-    return Math.max(
-        topology.input().startOffsets().get(partition), (block - 1) * policy.blockSize());
+    return policy.findSampleOffset(block, topology.input().startOffsets().get(partition));
   }
 }

@@ -46,7 +46,8 @@ record JobReport(
     List<RuleSwitchReport> ruleSwitches,
     List<RecoveryReport> recoveries,
     List<Failure> failures,
-    List<GapReport> acceptedGaps) {
+    List<GapReport> acceptedGaps,
+    @Nullable OriginReport origin) {
   private static final int MAX_LIST_LENGTH = 1_000;
 
   /** {@code key} is the text of the one grouping column, or a list of the texts of several. */
@@ -132,7 +133,8 @@ record JobReport(
             .map(task -> new Failure(job.getTaskName(task.task()), task.cause()))
             .limit(MAX_LIST_LENGTH)
             .toList(),
-        GapReport.describeGaps(job, job.repairs().gaps()));
+        GapReport.describeGaps(job, job.repairs().gaps()),
+        OriginReport.describeOrigin(job));
   }
 
   private static long countRejections(List<PartitionRejections> rejections, int group) {

@@ -5,6 +5,7 @@ import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.ClusterStatus;
 import dev.braid.core.coordinator.Coordinator;
+import dev.braid.core.coordinator.DerivedSubmission;
 import dev.braid.core.coordinator.JobDefaults;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
@@ -21,6 +22,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.ProgramSizeCheck;
@@ -128,6 +130,10 @@ final class JobSubmitter {
 
   private BiConsumer<Coordinator, Callback<JobTopology>> prepareSubmission(
       SubmitRequest request, ClusterSnapshot cluster) throws TopicException {
+    if (request.origin() != null) {
+      DerivedSubmission derived = prepareDerivedJob(request, request.origin(), cluster);
+      return (coordinator, callback) -> coordinator.submitDerivedJob(derived, callback);
+    }
     for (JobStatus existing : cluster.jobs()) {
       JobTopology job = existing.topology();
       if (!job.name().equals(request.name()) || existing.state() == JobStatus.State.DELETING) {
@@ -159,12 +165,32 @@ final class JobSubmitter {
     }
   }
 
-  private JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
-      throws TopicException {
+  private static int requireWorkers(ClusterSnapshot cluster) {
     int workerCount = cluster.status().countActiveWorkers();
     if (workerCount == 0) {
       throw HttpException.ofUnavailable("no worker has joined the cluster");
     }
+    return workerCount;
+  }
+
+  private DerivedSubmission prepareDerivedJob(
+      SubmitRequest request, OriginRequest origin, ClusterSnapshot cluster) throws TopicException {
+    JobTopology original = origin.findOriginal(request.name(), cluster.jobs());
+    checkParallelism(request, original);
+    JobPlan plan = DerivedSubmission.matchPlan(original, request.plan());
+    requireWorkers(cluster);
+    InputTopic input =
+        topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST));
+    List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
+    List<ResultTopic> results =
+        List.copyOf(prepareResultTopics(plan, plan.sinks(), input, cluster).values());
+    return new DerivedSubmission(
+        request.name(), original, plan, input, results, origin.acceptsLoss(), resumeOffsets);
+  }
+
+  private JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
+      throws TopicException {
+    int workerCount = requireWorkers(cluster);
     InputTopic input = topics.describeInputTopic(request.plan().source());
     ProgramSizeCheck.checkViews(request.plan().views(), input.startOffsets().size(), workerCount);
     TimeUnitCheck.checkNewViews(request.plan().source(), request.plan().views(), input, topics);

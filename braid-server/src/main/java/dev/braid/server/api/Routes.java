@@ -39,7 +39,9 @@ final class Routes {
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}").withParameters("timeout_ms");
 
   static final Route SUBMIT_JOB =
-      Route.ofCommand(POST, "/v1/jobs").withBodyFields("name", "sql", "parameters", "parallelism");
+      Route.ofCommand(POST, "/v1/jobs")
+          .withBodyFields(
+              "name", "sql", "parameters", "parallelism", "from", "accept_loss", "resume_from");
   static final Route UPDATE_JOB =
       Route.ofCommand(PUT, "/v1/jobs/{job}")
           .withBodyFields("name", "sql", "parameters", "parallelism")

@@ -28,13 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param aggregateCount the requested number of aggregate tasks for each view, or null
  * @param statesStart whether the source has the option {@code start_from}
  * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
+ * @param origin null unless the job starts from the state of another one
  */
 record SubmitRequest(
     String name,
     JobPlan plan,
     @Nullable Integer aggregateCount,
     boolean statesStart,
-    List<ViewPlan> recompiledViews) {
+    List<ViewPlan> recompiledViews,
+    @Nullable OriginRequest origin) {
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -57,11 +59,17 @@ record SubmitRequest(
       String text = root.get("parallelism").toString();
       aggregateCount = (int) Request.parseLong("parallelism", text, 1, MAX_AGGREGATE_COUNT);
     }
+    OriginRequest origin = OriginRequest.parseFields(root);
+    if (origin != null && pathName != null) {
+      throw HttpException.ofBadRequest("from starts a new job, so an update cannot have it");
+    }
+    String storedName = origin == null ? name : origin.jobName();
     List<StoredView> storedViews =
         jobs.stream()
             .filter(
                 job ->
-                    job.topology().name().equals(name) && job.state() != JobStatus.State.DELETING)
+                    job.topology().name().equals(storedName)
+                        && job.state() != JobStatus.State.DELETING)
             .flatMap(job -> listStoredViews(job.topology()))
             .toList();
     String sql = getText("sql", root.path("sql"));
@@ -78,7 +86,7 @@ record SubmitRequest(
               plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks());
     }
     return new SubmitRequest(
-        name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST, recompiledViews);
+        name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST, recompiledViews, origin);
   }
 
   /** Returns the views of a new job with {@code sql} that differ from those of {@code plan}. */
@@ -126,7 +134,7 @@ record SubmitRequest(
     return parameters;
   }
 
-  private static String getText(String field, JsonNode value) {
+  static String getText(String field, JsonNode value) {
     if (!value.isTextual()) {
       throw HttpException.ofBadRequest(field + " must be a string");
     }

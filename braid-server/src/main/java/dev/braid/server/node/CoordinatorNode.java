@@ -4,6 +4,7 @@ import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.coordinator.RemainingMajority;
+import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.server.api.CoordinatorAccess;
@@ -89,6 +90,10 @@ public final class CoordinatorNode {
                 runtime.client,
                 runtime.startPool("stop-check", STOP_CHECK_THREAD_COUNT)));
     loop.execute(() -> coordinator.setDeletionChecker(resultTopics::checkStoppingJob));
+    InputInspector inspector =
+        new KafkaInputInspector(
+            runtime.options.kafka(), runtime.startPool("input-inspection", 1), loop);
+    loop.execute(() -> coordinator.setInputInspector(inspector));
     loop.setStateMachine(this::stepCoordinator);
     MessageSigner signer = runtime.createSigner();
     runtime.nodeAcceptor.setInitializer(

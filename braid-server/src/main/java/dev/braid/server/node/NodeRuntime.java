@@ -65,7 +65,7 @@ final class NodeRuntime {
 
   final SocketAcceptor nodeAcceptor;
 
-  private final NodeOptions options;
+  final NodeOptions options;
   private final NodeResources resources;
   private final Executor resolver;
   private final @Nullable NodeTls tls;

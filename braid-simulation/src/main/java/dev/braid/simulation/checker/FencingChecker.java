@@ -1,5 +1,6 @@
 package dev.braid.simulation.checker;
 
+import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskKind;
@@ -32,7 +33,7 @@ public final class FencingChecker {
     Epoch epoch = new Epoch(storagePrefix, report.epoch());
     switch (report.state()) {
       case RESTORING -> {
-        if (!loadedEpochs.add(epoch)) {
+        if (!loadedEpochs.add(epoch) && report.stopProgress().equals(StopProgress.NONE)) {
           throw new Violation(FencingChecker.class, epoch + " is loaded a second time");
         }
       }

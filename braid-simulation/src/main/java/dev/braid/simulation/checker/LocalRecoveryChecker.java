@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * P4: a task's store requests stay in its own prefixes, and no task outside the {@link FaultScope}
@@ -33,6 +34,11 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkAssignment(JobTopology topology, WorkerLoop loop, TaskAssignment task) {
+    if (topology.awaitsStart()) {
+      // The epoch opens no store, and the job's start replaces it.
+      return;
+    }
+
     if (!epochs.containsKey(task.task())) {
       scope.recordFirstAssignment(task.task(), loop.getWorker().getMachine());
     }
@@ -105,6 +111,22 @@ public final class LocalRecoveryChecker {
         && !request.target().startsWith(store.backup().prefix())) {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);
+    }
+  }
+
+  /**
+   * A task that copies its base may also read the objects of the same task of the {@code original}
+   * job.
+   */
+  public static void checkCopyRequest(
+      StoreSpecification store, StoreSpecification original, RemoteService.Request request) {
+    boolean isRead =
+        request.operation().startsWith("get") || request.operation().startsWith("list");
+    if ((isRead ? Stream.of(store, original) : Stream.of(store))
+        .flatMap(each -> Stream.of(each.prefix(), each.backup().prefix()))
+        .noneMatch(request.target()::startsWith)) {
+      throw new Violation(
+          LocalRecoveryChecker.class, "the copy to " + store.prefix() + " sends " + request);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.braid.simulation.cluster;
 
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.origin.ConnectorInspection;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
@@ -29,6 +30,11 @@ public final class CoordinatorProcess {
             cluster.listCoordinatorMachines(),
             identity,
             message -> cluster.handleCoordinatorExit(process, message));
+    coordinator.setInputInspector(
+        (job, queries, callback) ->
+            new ConnectorInspection(
+                    cluster.getJobs().openConnectors(thread), job, queries, callback)
+                .sendRequests());
     thread.startStepping(coordinator::step);
   }
 

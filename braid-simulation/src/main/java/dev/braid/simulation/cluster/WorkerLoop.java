@@ -14,6 +14,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
+import dev.braid.simulation.checker.LocalRecoveryChecker;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SeededRandom;
@@ -24,6 +25,7 @@ import dev.braid.simulation.workload.IndexList;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StatePreloader;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStateCopy;
 import dev.braid.state.TaskStore;
 import dev.braid.state.TaskStoreOpener;
 import dev.braid.state.object.ObjectStore;
@@ -169,6 +171,17 @@ public final class WorkerLoop {
     public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
       return createStores(cluster.getJobs().handleStoreOpened(WorkerLoop.this, specification))
           .openPreloader(specification, requestStep);
+    }
+
+    @Override
+    public TaskStateCopy openCopy(
+        StoreSpecification specification,
+        StoreSpecification original,
+        TaskStateCopy.MetadataConverter converter,
+        Runnable requestStep) {
+      return createStores(
+              request -> LocalRecoveryChecker.checkCopyRequest(specification, original, request))
+          .openCopy(specification, original, converter, requestStep);
     }
 
     @Override

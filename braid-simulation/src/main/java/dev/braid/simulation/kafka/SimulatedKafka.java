@@ -46,7 +46,7 @@ public final class SimulatedKafka {
   private final RemoteService service;
   private final Interceptor<String> offsetReplies = new Interceptor<>();
   private final int maxFetchOffsetCount;
-  private final ResultListener resultListener;
+  private ResultListener resultListener;
   private final List<InputLog> inputLogs = new ArrayList<>();
   private final Map<String, ResultLogs> resultLogsByTask = new TreeMap<>();
 
@@ -124,6 +124,16 @@ public final class SimulatedKafka {
     newResultTopicId = "recreated-" + ++recreationCount;
   }
 
+  /** Replaces the listener of the result topics that are first used from now on. */
+  public void setResultListener(ResultListener resultListener) {
+    this.resultListener = resultListener;
+  }
+
+  /** Returns the present id of the input topic that {@code job} has read. */
+  public String getInputTopicId(JobTopology job) {
+    return Objects.requireNonNullElse(newInputTopicId, job.input().topicId());
+  }
+
   public void setSizeLimit(RecordSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
   }
@@ -148,7 +158,7 @@ public final class SimulatedKafka {
   /** Describes the topics for a repair of {@code failures}. */
   public TopicSnapshot captureTopics(JobTopology job, List<TaskReport> failures) {
     return new TopicSnapshot(
-        Objects.requireNonNullElse(newInputTopicId, job.input().topicId()),
+        getInputTopicId(job),
         inputLogs.stream().map(InputLog::getStartOffset).toList(),
         inputLogs.stream().map(InputLog::getEndOffset).toList(),
         inputLogs.stream().map(InputLog::getLeaderEpoch).toList(),

@@ -102,8 +102,11 @@ public record BackupManifest(
 
   /** Returns whether checkpoint {@code id} is neither older than the backup nor abandoned. */
   public boolean permitsRestore(CheckpointId id) {
-    return (checkpoint == null || id.compareTo(checkpoint.id()) >= 0)
-        && abandonedRanges.stream().noneMatch(range -> range.containsCheckpoint(id));
+    return (checkpoint == null || id.compareTo(checkpoint.id()) >= 0) && !isAbandoned(id);
+  }
+
+  public boolean isAbandoned(CheckpointId id) {
+    return abandonedRanges.stream().anyMatch(range -> range.containsCheckpoint(id));
   }
 
   public BackupManifest withWriterEpoch(int epoch) {

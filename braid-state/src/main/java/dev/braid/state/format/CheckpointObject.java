@@ -6,6 +6,7 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.state.CheckpointId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -89,6 +90,18 @@ public final class CheckpointObject {
       }
     }
     return manifest;
+  }
+
+  /**
+   * Returns the verified object {@code content} with {@code manifest}, which references the same
+   * sections.
+   */
+  public static byte[] replaceManifest(byte[] content, Manifest manifest) {
+    int manifestOffset =
+        new ByteReader(content, content.length - TRAILER_BYTES, TRAILER_BYTES).readInt();
+    CheckpointObject object = new CheckpointObject(manifest.id());
+    object.appendBytes(Arrays.copyOf(content, manifestOffset));
+    return object.encodeObject(manifest);
   }
 
   private int appendBytes(byte[] content) {

@@ -4,6 +4,7 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.StatePreloader;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStateCopy;
 import dev.braid.state.TaskStore;
 import dev.braid.state.TaskStoreOpener;
 import dev.braid.state.object.ObjectStore;
@@ -30,6 +31,16 @@ public final class LogStructuredStores implements TaskStoreOpener {
   @Override
   public StatePreloader openPreloader(StoreSpecification specification, Runnable requestStep) {
     return new CachePreloader(environment, specification, requestStep);
+  }
+
+  @Override
+  public TaskStateCopy openCopy(
+      StoreSpecification specification,
+      StoreSpecification original,
+      TaskStateCopy.MetadataConverter converter,
+      Runnable requestStep) {
+    return new BaseCopy(
+        new StoreContext(environment, specification, requestStep), original, converter);
   }
 
   @Override

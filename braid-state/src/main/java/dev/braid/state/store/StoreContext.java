@@ -176,7 +176,10 @@ final class StoreContext {
 
   /** A retry writes the same content, so a failed attempt that lands late changes nothing. */
   void putObject(ObjectName name, byte[] content, Runnable onStored) {
-    String fullName = getFullName(name);
+    putObject(getFullName(name), content, onStored);
+  }
+
+  void putObject(String fullName, byte[] content, Runnable onStored) {
     this.<String>sendRequest(
         "PUT " + fullName,
         reply -> getObjects().put(fullName, content, reply),

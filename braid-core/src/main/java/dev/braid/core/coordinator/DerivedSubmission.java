@@ -1,0 +1,182 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobOrigin;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.ViewGroup;
+import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobState;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.SourcePlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The submission of a job that starts from the state of {@code original}.
+ *
+ * @param plan the result of {@link #matchPlan}
+ * @param input the input topic as Kafka describes it now
+ * @param resumeOffsets see {@link JobOrigin#resumeOffsets}
+ */
+public record DerivedSubmission(
+    String name,
+    JobTopology original,
+    JobPlan plan,
+    InputTopic input,
+    List<ResultTopic> results,
+    boolean acceptsLoss,
+    List<Long> resumeOffsets) {
+
+  public DerivedSubmission {
+    JobSubmission.checkName(name);
+    checkInput(original, input, resumeOffsets.size() == input.startOffsets().size());
+  }
+
+  /**
+   * Returns the plan of {@code original} with the Kafka addresses, topics and commit intervals of
+   * {@code submitted}.
+   *
+   * @throws OperationException if the two differ in anything else
+   */
+  public static JobPlan matchPlan(JobTopology original, JobPlan submitted) {
+    List<SinkPlan> sinks = new ArrayList<>();
+    for (SinkPlan stored : original.plan().sinks()) {
+      SinkPlan sink =
+          submitted.sinks().stream()
+              .filter(each -> each.name().equals(stored.name()))
+              .findFirst()
+              .orElse(stored);
+      sinks.add(sink.withView(stored.view(), stored.addedLater()));
+    }
+    JobPlan plan =
+        new JobPlan(
+            adoptTopic(original.plan().source(), submitted.source()),
+            original.plan().views(),
+            sinks);
+    if (!PlanChange.comparePlans(adoptPlan(original, plan, original.results()), submitted)
+        .isEmpty()) {
+      throw createConflict(
+          "job '%s' has no state for some of the views or sinks; start from its previous SQL, then add them with an update"
+              .formatted(original.name()));
+    }
+    return plan;
+  }
+
+  /** Returns whether the offsets of {@code original} have no meaning in {@code input}. */
+  private static boolean isInputReplaced(JobTopology original, InputTopic input) {
+    String clusterId = original.input().clusterId();
+    return !input.topicId().equals(original.input().topicId())
+        || (clusterId != null && !clusterId.equals(input.clusterId()));
+  }
+
+  /**
+   * Throws {@link OperationException} unless a job with the state of {@code original} can read
+   * {@code input}.
+   */
+  public static void checkInput(JobTopology original, InputTopic input, boolean hasResumeOffsets) {
+    if (input.startOffsets().size() < original.countSources()) {
+      throw createConflict(
+          "the input topic has %d partitions, but the state of job '%s' needs at least %d"
+              .formatted(input.startOffsets().size(), original.name(), original.countSources()));
+    }
+    if (isInputReplaced(original, input) && !hasResumeOffsets) {
+      throw createConflict(
+          ("the input topic is not the one that job '%s' has read. If it repeats counted records, as a mirror"
+                  + " does, they would count twice. State the first uncounted offsets with `--accept-loss --resume-from"
+                  + " PARTITION=OFFSET,...`, or with `--resume-from earliest` if all its records are new")
+              .formatted(original.name()));
+    }
+    if (!isInputReplaced(original, input) && hasResumeOffsets) {
+      throw createConflict(
+          "--resume-from applies only to another input topic, but job '%s' has read this one, and its state has the offsets"
+              .formatted(original.name()));
+    }
+  }
+
+  /** Throws {@link OperationException} unless no task of {@code original} can write any more. */
+  public static void checkOriginal(JobTopology original, boolean isCancelled) {
+    if (!isCancelled) {
+      throw createConflict(
+          "job '%s' must be cancelled before another starts from its state: run `braid cancel %s`"
+              .formatted(original.name(), original.name()));
+    }
+    if (original.awaitsStart()) {
+      throw createConflict(
+          "job '%s' has never started, so it has no state of its own".formatted(original.name()));
+    }
+  }
+
+  /** Returns the new job. It inherits all that determines routing (R1) and the layout of rows. */
+  JobTopology createTopology(ClusterState state, int id, String uniqueName) {
+    JobState stored = state.findJob(original.id());
+    if (stored == null || stored.getDefinition().phase() == JobDefinition.Phase.DELETING) {
+      throw createConflict("the state of job '%s' has been deleted".formatted(original.name()));
+    }
+    checkOriginal(stored.getTopology(), !stored.isRunning() && stored.isFullyStopped());
+    if (!stored.getTopology().plan().equals(original.plan())
+        || !stored.getTopology().input().equals(original.input())) {
+      throw createConflict(
+          "job '%s' has changed since the request; try again".formatted(original.name()));
+    }
+    JobTopology job =
+        adoptPlan(stored.getTopology(), plan, results)
+            .withPartitionCount(input.startOffsets().size());
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        job.parallelism(),
+        job.hotKeyPolicy(),
+        input.withStartOffsets(job.input().startOffsets()),
+        results,
+        job.addedGroups(),
+        removeSinkRepairs(job.repairs()),
+        job.ruleSwitches(),
+        new JobOrigin(
+            job.name(),
+            job.uniqueName(),
+            original.results().stream().map(JobOrigin.SinkLayout::of).toList(),
+            acceptsLoss,
+            resumeOffsets,
+            stored.listInputLosses().stream().map(JobOrigin.Finding::of).toList(),
+            JobOrigin.State.COPYING,
+            List.of()));
+  }
+
+  private static Repairs removeSinkRepairs(Repairs repairs) {
+    Map<Integer, Integer> rebuildCounts = new TreeMap<>(repairs.rebuildCounts());
+    rebuildCounts
+        .keySet()
+        .removeIf(packedTask -> TaskId.unpack(packedTask).kind() == TaskKind.SINK);
+    return new Repairs(
+        repairs.gaps().stream()
+            .filter(gap -> gap.tasks().stream().noneMatch(task -> task.kind() == TaskKind.SINK))
+            .toList(),
+        rebuildCounts);
+  }
+
+  private static JobTopology adoptPlan(JobTopology job, JobPlan plan, List<ResultTopic> results) {
+    List<ViewGroup> groups =
+        job.addedGroups().stream()
+            .map(group -> group.withSource(adoptTopic(group.source(), plan.source())))
+            .toList();
+    return job.withStages(plan, job.input().startOffsets(), results, groups);
+  }
+
+  private static SourcePlan adoptTopic(SourcePlan stored, SourcePlan submitted) {
+    return stored.withTopic(submitted.bootstrapServers(), submitted.topic());
+  }
+
+  private static OperationException createConflict(String message) {
+    return new OperationException(OperationException.Reason.CONFLICT, message);
+  }
+}

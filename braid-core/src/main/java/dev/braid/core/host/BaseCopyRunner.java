@@ -1,0 +1,57 @@
+package dev.braid.core.host;
+
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.origin.BaseMetadata;
+import dev.braid.state.BackupSpecification;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStateCopy;
+import dev.braid.state.TaskStoreOpener;
+import org.jspecify.annotations.Nullable;
+
+/** The only work of an epoch whose job {@linkplain JobTopology#awaitsStart awaits its start}. */
+final class BaseCopyRunner {
+
+  private final TaskStoreOpener stores;
+  private final JobTopology job;
+  private final TaskId task;
+  private final Runnable requestStep;
+  private @Nullable TaskStateCopy copy;
+
+  BaseCopyRunner(TaskStoreOpener stores, JobTopology job, TaskId task, Runnable requestStep) {
+    this.stores = stores;
+    this.job = job;
+    this.task = task;
+    this.requestStep = requestStep;
+  }
+
+  /** Returns the time of the next call. */
+  long step(long nowNanos) {
+    if (task.kind() == TaskKind.SINK) {
+      return Clock.NEVER;
+    }
+    if (copy == null) {
+      copy =
+          stores.openCopy(
+              specifyStore(job),
+              specifyStore(job.deriveOriginal()),
+              metadata -> BaseMetadata.convertMetadata(metadata, job, task),
+              requestStep);
+    }
+    return copy.step(nowNanos);
+  }
+
+  void close() {
+    if (copy != null) {
+      copy.close();
+      copy = null;
+    }
+  }
+
+  private StoreSpecification specifyStore(JobTopology topology) {
+    return LoadedTask.specifyStore(
+        topology, task, /* epoch= */ 0, BackupSpecification.Fallback.NONE);
+  }
+}

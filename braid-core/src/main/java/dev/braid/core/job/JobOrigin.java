@@ -1,0 +1,96 @@
+package dev.braid.core.job;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
+import dev.braid.state.Horizon;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The job from whose state another one starts. See journal/start-from-state.md.
+ *
+ * @param uniqueName the {@link JobTopology#uniqueName} of the original, which names its objects
+ * @param resumeOffsets if the input topic is not the original's, the first uncounted Kafka offset
+ *     of each partition, and otherwise empty
+ * @param findings what the original's tasks had found, until the start is planned
+ * @param losses what the new job lacks, once the start is planned
+ */
+public record JobOrigin(
+    String name,
+    String uniqueName,
+    List<SinkLayout> sinkLayouts,
+    boolean acceptsLoss,
+    List<Long> resumeOffsets,
+    List<Finding> findings,
+    State state,
+    List<StartLoss> losses) {
+
+  /** The names are stored. */
+  public enum State {
+    /** Each task only copies its base checkpoint. Nothing is read from Kafka or published. */
+    COPYING,
+    /** The job is cancelled for good, because its losses were not accepted. */
+    REFUSED,
+    /** The job no longer needs the original. */
+    STARTED
+  }
+
+  /**
+   * The size of a sink of the original. Checkpoint metadata before version 7 cannot be decoded
+   * without it.
+   */
+  public record SinkLayout(int partitionCount, int taskCount) {
+
+    public static SinkLayout of(ResultTopic topic) {
+      return new SinkLayout(topic.startOffsets().size(), topic.taskCount());
+    }
+
+    ResultTopic createTopic() {
+      return new ResultTopic("", Collections.nCopies(partitionCount, 0L), taskCount);
+    }
+  }
+
+  /**
+   * The part of an {@link InputLoss} that the planning needs. {@link Diagnosis} defines the
+   * components.
+   */
+  public record Finding(
+      TaskId task, Diagnosis.Kind kind, long fromOffset, long toOffset, LogPosition lastRead) {
+
+    public static Finding of(InputLoss loss) {
+      return of(loss.task(), loss.diagnosis());
+    }
+
+    static Finding of(TaskId task, Diagnosis diagnosis) {
+      return new Finding(
+          task,
+          diagnosis.kind(),
+          diagnosis.fromOffset(),
+          diagnosis.toOffset(),
+          diagnosis.lastRead());
+    }
+  }
+
+  /** Returns what {@code source} had found. Its kind is {@code EXTERNAL} if that is nothing. */
+  public Finding getFinding(TaskId source) {
+    return findings.stream()
+        .filter(finding -> finding.task().equals(source))
+        .findFirst()
+        .orElse(Finding.of(source, Diagnosis.EXTERNAL));
+  }
+
+  public JobOrigin withOutcome(State newState, List<StartLoss> newLosses) {
+    return new JobOrigin(
+        name, uniqueName, sinkLayouts, acceptsLoss, resumeOffsets, List.of(), newState, newLosses);
+  }
+
+  /**
+   * Returns the time up to which the windows of {@code owner} are lost, or {@link Horizon#NO_TIME}.
+   */
+  public long findLostHorizon(TaskId owner) {
+    return losses.stream()
+        .filter(loss -> loss.tasks().contains(owner))
+        .mapToLong(StartLoss::horizonMillis)
+        .reduce(Horizon.NO_TIME, Math::max);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.braid.core.job;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.state.Horizon;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * What a job lacks because neither its base checkpoints nor Kafka have it. Offsets are {@link
+ * JobOffsets}.
+ *
+ * @param tasks the tasks that lack some of it. The list is empty if they are too many to name.
+ * @param horizonMillis with the cause {@code EXPIRY_LOST}, the end of the last lost window
+ */
+public record StartLoss(
+    Diagnosis.Kind cause,
+    TaskId source,
+    long fromOffset,
+    long toOffset,
+    List<TaskId> tasks,
+    long horizonMillis) {
+
+  public static StartLoss ofRange(
+      Diagnosis.Kind cause, TaskId source, long fromOffset, long toOffset, List<TaskId> tasks) {
+    return new StartLoss(cause, source, fromOffset, toOffset, tasks, Horizon.NO_TIME);
+  }
+
+  /** Returns whether all receivers have the range, and only its source does not. */
+  public boolean affectsOnlySource() {
+    return tasks.equals(List.of(source));
+  }
+
+  /** Returns what is lost, for the operator. */
+  public String describeLoss() {
+    long from = JobOffsets.toKafkaOffset(fromOffset);
+    long to = JobOffsets.toKafkaOffset(toOffset);
+    if (cause == Diagnosis.Kind.EXPIRY_LOST) {
+      return "the exact expired_count of the windows that end by "
+          + Instant.ofEpochMilli(horizonMillis);
+    }
+    if (tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK)) {
+      return "the published events that Kafka lost, in any partition";
+    }
+    if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
+      return "the events of hot keys before offset %d of partition %d"
+          .formatted(to, source.index());
+    }
+    String records =
+        JobOffsets.getGeneration(fromOffset) == JobOffsets.getGeneration(toOffset)
+            ? "offsets %d to %d of partition %d".formatted(from, to - 1, source.index())
+            : "the records that partition %d had from offset %d on, unless it has them again from offset %d on"
+                .formatted(source.index(), from, to);
+    return affectsOnlySource() ? "no events, but the rejected_count of " + records : records;
+  }
+}

@@ -1,0 +1,215 @@
+package dev.braid.core.origin;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.LogPosition;
+import dev.braid.core.connector.PartitionOffsets;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOrigin;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.PartitionGaps;
+import dev.braid.core.job.Repairs;
+import dev.braid.core.job.StartLoss;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.OwnerMetadata;
+import dev.braid.core.metadata.PartialMetadata;
+import dev.braid.core.metadata.ReceiverMetadata;
+import dev.braid.core.metadata.SourceMetadata;
+import dev.braid.core.metadata.StoredCursors;
+import dev.braid.core.metadata.TaskMetadata;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.Horizon;
+import dev.braid.state.format.Manifest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Summarizes the base checkpoints of a new job one by one, and then decides how the job starts. */
+final class BaseSummary {
+
+  private final JobTopology job;
+  private final JobOrigin origin;
+
+  /** By group, and then by partition. */
+  private final List<List<PartitionCoverage>> coverages = new ArrayList<>();
+
+  // Both are keyed by the packed id of an owner that has a retention.
+  private final Map<Integer, Long> sealedMillis = new TreeMap<>();
+  private final Map<Integer, Long> discardedMillis = new TreeMap<>();
+
+  private final List<StartLoss> splitEventLosses = new ArrayList<>();
+  private int highestEpoch;
+
+  BaseSummary(JobTopology job) {
+    this.job = job;
+    this.origin = Objects.requireNonNull(job.origin());
+    for (int index = 0; index < job.countGroups(); index++) {
+      JobTopology group = job.selectGroup(index);
+      coverages.add(
+          IntStream.range(0, job.countSources())
+              .mapToObj(partition -> new PartitionCoverage(new PartitionGaps(group, partition)))
+              .toList());
+    }
+    for (JobOrigin.Finding finding : origin.findings()) {
+      // The original may have published truncated records that no checkpoint covers.
+      LogPosition lastRead = finding.lastRead();
+      if (finding.task().kind() == TaskKind.SOURCE) {
+        getCoverage(finding.task()).recordKafkaPosition(lastRead.offset(), lastRead.leaderEpoch());
+      }
+    }
+  }
+
+  /** Takes the base checkpoint of {@code task}. Each task but the sinks has one. */
+  void recordBase(TaskId task, Manifest checkpoint) {
+    highestEpoch = Math.max(highestEpoch, checkpoint.id().epoch());
+    TaskMetadata metadata = MetadataCodec.decodeMetadata(checkpoint.metadata(), job, task);
+    if (metadata instanceof SourceMetadata source) {
+      getCoverage(task).recordSource(source);
+      return;
+    }
+    recordCursors(task, ((ReceiverMetadata) metadata).cursors());
+    if (metadata instanceof OwnerMetadata owner && owner.expiry() != null) {
+      sealedMillis.put(task.pack(), owner.expiry().sealedMillis());
+    } else if (metadata instanceof PartialMetadata partial && partial.expiry() != null) {
+      int[] owners =
+          new KeyRouter(job).listOwners(task).stream().mapToInt(TaskId::pack).sorted().toArray();
+      for (int edge = 0; edge < owners.length; edge++) {
+        discardedMillis.merge(owners[edge], partial.expiry().horizons()[edge], Math::max);
+      }
+    }
+  }
+
+  /** Returns the highest epoch that has written a base checkpoint. */
+  int getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  /** Returns what {@link #planStart} needs to know of the input topic. */
+  Set<InputInspector.Query> listQueries() {
+    Set<InputInspector.Query> queries = new LinkedHashSet<>();
+    for (TaskId source : listSources()) {
+      for (LogPosition position : getCoverage(source).listReadPositions()) {
+        int leaderEpoch =
+            origin.resumeOffsets().isEmpty()
+                ? position.leaderEpoch()
+                : RecordBatch.UNKNOWN_LEADER_EPOCH;
+        queries.add(new InputInspector.Query(source.index(), leaderEpoch));
+      }
+    }
+    return queries;
+  }
+
+  /**
+   * Returns the job with its gaps and losses, or as refused if it has losses that are not accepted.
+   */
+  JobTopology planStart(Map<InputInspector.Query, PartitionOffsets> answers, long wallMillis) {
+    List<AcceptedGap> gaps = new ArrayList<>(job.repairs().gaps());
+    gaps.removeIf(gap -> gap.tasks().isEmpty());
+    List<StartLoss> losses = new ArrayList<>();
+    for (TaskId source : listSources()) {
+      new GapPlanner(
+              job,
+              source,
+              getCoverage(source),
+              leaderEpoch ->
+                  Objects.requireNonNull(
+                      answers.get(new InputInspector.Query(source.index(), leaderEpoch))),
+              wallMillis)
+          .planGaps(gaps, losses);
+    }
+    losses.addAll(splitEventLosses);
+    losses.addAll(listDiscardedWindows());
+    origin.findings().stream()
+        .map(JobOrigin.Finding::task)
+        .filter(task -> task.kind() == TaskKind.SINK)
+        .findFirst()
+        .ifPresent(
+            sink ->
+                losses.add(
+                    StartLoss.ofRange(
+                        Diagnosis.Kind.DIVERGED, TaskId.ofSource(0), 0, 0, List.of(sink))));
+    if (!losses.isEmpty() && !origin.acceptsLoss()) {
+      return job.withOrigin(origin.withOutcome(JobOrigin.State.REFUSED, List.copyOf(losses)));
+    }
+    return job.withRepairs(
+            job.input().topicId(),
+            job.results(),
+            new Repairs(List.copyOf(gaps), job.repairs().rebuildCounts()))
+        .withOrigin(origin.withOutcome(JobOrigin.State.STARTED, List.copyOf(losses)));
+  }
+
+  /**
+   * An owner would rebuild these windows without the split events that a partial task has
+   * discarded.
+   */
+  private List<StartLoss> listDiscardedWindows() {
+    List<StartLoss> losses = new ArrayList<>();
+    discardedMillis.forEach(
+        (packedOwner, horizonMillis) -> {
+          if (horizonMillis > sealedMillis.getOrDefault(packedOwner, Horizon.NO_TIME)) {
+            TaskId owner = TaskId.unpack(packedOwner);
+            losses.add(
+                new StartLoss(
+                    Diagnosis.Kind.EXPIRY_LOST,
+                    TaskId.ofSource(job.findGroup(owner.stage()), 0),
+                    0,
+                    0,
+                    List.of(owner),
+                    horizonMillis));
+          }
+        });
+    return losses;
+  }
+
+  private void recordCursors(TaskId receiver, StoredCursors stored) {
+    int group = job.findGroup(receiver.stage());
+    List<Long> initialCursors =
+        job.repairs().listInitialCursors(receiver, job.getGroup(group).startOffsets());
+    List<TaskId> resetPartials =
+        receiver.kind() == TaskKind.AGGREGATE
+            ? new KeyRouter(job)
+                .listCandidates(receiver).stream()
+                    .filter(partial -> job.repairs().countResets(partial) > 0)
+                    .toList()
+            : List.of();
+    for (int partition = 0; partition < job.countSources(); partition++) {
+      boolean isStored = partition < stored.offsets().length;
+      long cursor = isStored ? stored.offsets()[partition] : initialCursors.get(partition);
+      coverages
+          .get(group)
+          .get(partition)
+          .recordReceiver(
+              receiver,
+              cursor,
+              isStored ? stored.leaderEpochs()[partition] : RecordBatch.UNKNOWN_LEADER_EPOCH);
+      // An earlier release has reset these tasks, and only the owner's later checkpoints had their
+      // events.
+      long resetOffset =
+          resetPartials.isEmpty() ? 0 : job.repairs().findResetOffset(resetPartials, partition);
+      if (cursor < resetOffset) {
+        splitEventLosses.add(
+            StartLoss.ofRange(
+                Diagnosis.Kind.SPLIT_EVENTS_LOST,
+                TaskId.ofSource(group, partition),
+                cursor,
+                resetOffset,
+                List.of(receiver)));
+      }
+    }
+  }
+
+  private List<TaskId> listSources() {
+    return job.listTasks().stream().filter(task -> task.kind() == TaskKind.SOURCE).toList();
+  }
+
+  private PartitionCoverage getCoverage(TaskId source) {
+    return coverages.get(source.stage()).get(source.index());
+  }
+}

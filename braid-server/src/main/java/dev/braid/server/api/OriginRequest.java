@@ -1,0 +1,94 @@
+package dev.braid.server.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.connectors.kafka.TopicAdministrator;
+import dev.braid.connectors.kafka.TopicException;
+import dev.braid.core.coordinator.DerivedSubmission;
+import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.repair.ResumeOffsets;
+import dev.braid.server.http.HttpException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of a submission that starts a job from the state of the job {@code jobName}. */
+record OriginRequest(String jobName, boolean acceptsLoss, ResumeOffsets resumeOffsets) {
+
+  /**
+   * Returns null if {@code body} has no field {@code from}. Throws {@link
+   * IllegalArgumentException}.
+   */
+  static @Nullable OriginRequest parseFields(JsonNode body) {
+    if (body.hasNonNull("accept_loss") && !body.get("accept_loss").isBoolean()) {
+      throw new IllegalArgumentException("accept_loss must be true or false");
+    }
+    boolean acceptsLoss = body.path("accept_loss").booleanValue();
+    if (!body.hasNonNull("from")) {
+      if (acceptsLoss || body.hasNonNull("resume_from")) {
+        throw new IllegalArgumentException(
+            "accept_loss and resume_from apply only together with from");
+      }
+      return null;
+    }
+    String jobName = SubmitRequest.getText("from", body.get("from"));
+    JobSubmission.checkName(jobName);
+    try {
+      return new OriginRequest(
+          jobName,
+          acceptsLoss,
+          body.hasNonNull("resume_from")
+              ? ResumeOffsets.parseOffsets(
+                  SubmitRequest.getText("resume_from", body.get("resume_from")))
+              : ResumeOffsets.UNSTATED);
+    } catch (IllegalArgumentException invalid) {
+      throw new IllegalArgumentException("resume_from " + invalid.getMessage(), invalid);
+    }
+  }
+
+  /** Returns the original, if a job with {@code newName} may start from it. */
+  JobTopology findOriginal(String newName, List<JobStatus> jobs) {
+    JobStatus original =
+        findJob(jobName, jobs)
+            .orElseThrow(
+                () ->
+                    HttpException.ofBadRequest(
+                        "from names job '" + jobName + "', which does not exist"));
+    if (findJob(newName, jobs).isPresent()) {
+      throw HttpException.ofConflict(
+          "job '%s' already exists, but a job that starts from saved state needs an unused name"
+              .formatted(newName));
+    }
+    DerivedSubmission.checkOriginal(
+        original.topology(), original.state() == JobStatus.State.CANCELLED);
+    return original.topology();
+  }
+
+  /**
+   * Returns the {@link JobOrigin#resumeOffsets} in {@code input}, the topic of {@code source}. It
+   * blocks.
+   */
+  List<Long> resolveOffsets(
+      JobTopology original, SourcePlan source, InputTopic input, TopicAdministrator topics)
+      throws TopicException {
+    DerivedSubmission.checkInput(original, input, resumeOffsets.isStated());
+    return resumeOffsets.isStated()
+        ? resumeOffsets.resolveOffsets(
+            original.withPartitionCount(input.startOffsets().size()),
+            topics
+                .bindToCluster(source.bootstrapServers(), input.clusterId())
+                .captureTopics(source, Map.of()))
+        : List.of();
+  }
+
+  private static Optional<JobStatus> findJob(String name, List<JobStatus> jobs) {
+    return jobs.stream()
+        .filter(
+            job -> job.topology().name().equals(name) && job.state() != JobStatus.State.DELETING)
+        .findFirst();
+  }
+}
