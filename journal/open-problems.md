@@ -251,7 +251,6 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - While most coordinators' clocks are behind, `Convergence` allows `complete_through` to [lag by drift, freezes and the steps of workers' clocks](bugs/one-coordinator-clock-behind.md#what-remains).
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
-- Overlap seed 2000000002 is an expected failure in `SeedRunTest`. An added control message changed its schedule, so that a source [stops for a move while the store fails](bugs/store-outage-stops-moving-task.md). An event then takes 2,148 ms.
 - `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs, and have no replacements yet.
 - Random truncations always hit a checkpointed record, and some truncation schedules drop read replies until the sink fails.
 - `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs (1c7e3d1c). `SkipScheduleTest.backupFromBeforeASkipIsRefused` covers one kind of their schedules.

@@ -1,6 +1,5 @@
 package dev.braid.simulation;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 class SeedRunTest {
-  private static final long HANDOVER_STORE_FAULT_SEED = SeedRun.FIRST_OVERLAP_SEED + 2;
   private static final int SEED_COUNT = 500;
 
   private static final int DAMAGE_SEED_COUNT = 100;
@@ -92,21 +90,10 @@ class SeedRunTest {
   @Test
   void overlappingFaultsDelayAndRestartOnlyTheirOwnTasks() {
     assertSeedsPass(
-        LongStream.range(0, OVERLAP_SEED_COUNT)
-            .map(index -> SeedRun.FIRST_OVERLAP_SEED + index)
-            .filter(seed -> seed != HANDOVER_STORE_FAULT_SEED),
+        LongStream.range(0, OVERLAP_SEED_COUNT).map(index -> SeedRun.FIRST_OVERLAP_SEED + index),
         List.of(
             "off-path events checked for isolation",
             "events of added tasks checked for isolation"));
-  }
-
-  /** In this overlap seed, a drain stops a source while store requests fail. */
-  @Test
-  void storeFaultDuringAHandoverDelaysNoEvent() {
-    expectFailure(
-        "A task that has stopped for a planned move waits for the object store",
-        "adds off-path partition 2",
-        () -> assertSeedsPass(LongStream.of(HANDOVER_STORE_FAULT_SEED), List.of()));
   }
 
   /**

@@ -4,6 +4,7 @@ import java.time.Duration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -12,6 +13,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.StringUtils;
 
 /** The timeouts, retries and addressing of the S3 client. */
 final class S3Clients {
@@ -65,6 +67,7 @@ final class S3Clients {
                     .addExecutionInterceptor(new S3BodyInterceptor())
                     .addExecutionInterceptor(new S3ConflictInterceptor())
                     .addExecutionInterceptor(rangeReader)
+                    .addExecutionInterceptor(new S3PacingInterceptor())
                     .apiCallTimeout(timeouts.total())
                     .retryStrategy(createRetryStrategy()))
         .build();
@@ -74,6 +77,18 @@ final class S3Clients {
     return failure instanceof S3Exception reply
         && reply.awsErrorDetails() != null
         && errorCode.equals(reply.awsErrorDetails().errorCode());
+  }
+
+  static boolean isThrottlingStatus(int status) {
+    return status == HttpStatusCode.SERVICE_UNAVAILABLE || status == HttpStatusCode.THROTTLING;
+  }
+
+  /** A proxy that cannot reach the store also answers 503, but without one of S3's error codes. */
+  static boolean isThrottled(Throwable failure) {
+    return failure instanceof S3Exception reply
+        && isThrottlingStatus(reply.statusCode())
+        && reply.awsErrorDetails() != null
+        && !StringUtils.isEmpty(reply.awsErrorDetails().errorCode());
   }
 
   static boolean hasStatus(Throwable failure, int status) {

@@ -7,6 +7,7 @@ import static dev.braid.connectors.storage.S3ConflictInterceptor.PRECONDITION_FA
 import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
+import dev.braid.state.object.ThrottledException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -287,9 +288,11 @@ final class S3ObjectStore implements BlockingObjectStore {
   }
 
   private IOException describeFailure(String operation, String key, SdkException failure) {
-    return new IOException(
+    String message =
         "%s of s3://%s/%s failed: %s"
-            .formatted(operation, location.bucket(), key, failure.getMessage()),
-        failure);
+            .formatted(operation, location.bucket(), key, failure.getMessage());
+    return S3Clients.isThrottled(failure)
+        ? new ThrottledException(message, failure)
+        : new IOException(message, failure);
   }
 }

@@ -13,9 +13,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.sun.net.httpserver.HttpHandler;
 import dev.braid.connectors.storage.S3Clients.Timeouts;
+import dev.braid.core.health.HealthProber;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -93,6 +97,47 @@ class S3ObjectStoreTest {
     assertThat(server.getRequests())
         .hasSize(3)
         .allMatch(request -> request.bodyBytes() == CONTENT.length);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "503, <Error><Code>SlowDown</Code></Error>, true",
+    "429, <Error><Code>TooManyRequests</Code></Error>, true",
+    "503, <html>no upstream server</html>, false",
+    "403, <Error><Code>AccessDenied</Code></Error>, false"
+  })
+  void probeTakesThrottlingAsAnAnswer(int status, String body, boolean isAnswer) throws Exception {
+    server.addReplies(createReply(status, body));
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    AtomicBoolean hasAnswer = new AtomicBoolean();
+
+    try (ObjectStorePool pool =
+        new ObjectStorePool(store, Duration.ofSeconds(30), Thread::new, (name, isSuccess) -> {})) {
+      HealthProber.probeStore(pool.bindToLoop(callbacks::add), () -> hasAnswer.set(true));
+      callbacks.take().run();
+    }
+
+    assertThat(hasAnswer.get()).isEqualTo(isAnswer);
+  }
+
+  @Test
+  void throttledWritesDelayLaterWritesButNotThoseOfTheClusterState() throws IOException {
+    for (int count = 0; count < 2 * S3Clients.MAX_ATTEMPTS; count++) {
+      server.addReplies(createError(503, "SlowDown"));
+    }
+    server.addReplies(SUCCESS);
+    assertThatIOException().isThrownBy(() -> store.put("a", CONTENT));
+    assertThatIOException().isThrownBy(() -> store.put("a", CONTENT));
+
+    // As paced writes, these would end the pacing.
+    for (int count = 0; count < 50; count++) {
+      store.compareAndSwap("cluster/state", TAG, CONTENT);
+    }
+    long startNanos = System.nanoTime();
+    store.put("a", CONTENT);
+    store.put("b", CONTENT);
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(WritePacer.MAX_INTERVAL_NANOS / 2);
   }
 
   @Test

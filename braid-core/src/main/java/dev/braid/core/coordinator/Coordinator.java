@@ -319,7 +319,7 @@ public final class Coordinator {
           Math.min(nextTickNanos, Math.min(expiryNanos, detector.findNextTimeoutNanos()));
       runRound(isTick);
     }
-    return nextRoundNanos;
+    return Math.min(nextRoundNanos, isHalted ? Clock.NEVER : replica.sendDueAttempts());
   }
 
   /** Stores a new job, or resumes a cancelled one that has the same name and plan. */

@@ -8,18 +8,28 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ObjectStore.StoredObject;
+import dev.braid.state.store.HedgedRequest;
+import dev.braid.state.store.Permits;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's copy of the stored state. It only ever holds a version that has been stored, and
- * runs at most one read and one compare-and-swap at a time.
+ * runs at most one read and one compare-and-swap at a time. Each is a {@link HedgedRequest}, since
+ * recoveries wait for them.
  */
 final class StateReplica {
   private static final Logger LOG = LoggerFactory.getLogger(StateReplica.class);
+
+  private static final int MAX_HEDGED_ATTEMPTS = 16;
+
+  private record Timer(long deadlineNanos, Runnable action) {}
 
   interface Listener {
     /** Called for each step to a newer version, whoever wrote it. */
@@ -37,6 +47,9 @@ final class StateReplica {
   private final Clock clock;
   private final ControlSettings settings;
   private final Listener listener;
+  private final Permits hedgedAttempts = new Permits(MAX_HEDGED_ATTEMPTS);
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos));
   private ClusterState state = ClusterState.EMPTY;
   private ChangeHistory history = ChangeHistory.EMPTY;
   private @Nullable String tag;
@@ -160,11 +173,17 @@ final class StateReplica {
       readObject();
       return;
     }
-    store.getRange(
-        StoredState.OBJECT_NAME,
-        0,
-        StoredState.HEADER_BYTES,
+    this.<Optional<byte[]>>sendRequest(
+        reply -> store.getRange(StoredState.OBJECT_NAME, 0, StoredState.HEADER_BYTES, reply),
         Callback.of(this::handleHeader, failure -> failRead(failure.toString())));
+  }
+
+  /** Repeats the requests that have failed or are slow, and returns the time of the next call. */
+  long sendDueAttempts() {
+    while (!timers.isEmpty() && timers.element().deadlineNanos() <= clock.getNanos()) {
+      timers.remove().action().run();
+    }
+    return timers.isEmpty() ? Clock.NEVER : timers.element().deadlineNanos();
   }
 
   /** Tries to store {@code change}, which is based on the current version. */
@@ -173,22 +192,41 @@ final class StateReplica {
         new StoredState(
             state.applyChange(change).createSnapshot(), history.appendChange(change).changes());
     writeStartNanos = clock.getNanos();
-    store.compareAndSwap(
-        StoredState.OBJECT_NAME,
-        tag,
-        stored.encodeObject(),
-        Callback.of(newTag -> handleWriteResult(change, newTag), this::handleWriteFailure));
+    String expectedTag = tag;
+    byte[] content = stored.encodeObject();
+    this.<Optional<String>>sendRequest(
+        reply ->
+            store.compareAndSwap(
+                StoredState.OBJECT_NAME,
+                expectedTag,
+                content,
+                Callback.of(
+                    newTag -> {
+                      newTag.ifPresent(storedTag -> handleStoredChange(change, storedTag));
+                      reply.handleSuccess(newTag);
+                    },
+                    reply::handleFailure)),
+        Callback.of(newTag -> handleWriteEnd(change), this::handleWriteFailure));
   }
 
-  private void handleWriteResult(StateChange change, Optional<String> newTag) {
+  private <T> void sendRequest(Consumer<Callback<T>> sender, Callback<T> callback) {
+    HedgedRequest.Timer timer =
+        (deadlineNanos, action) -> timers.add(new Timer(deadlineNanos, action));
+    new HedgedRequest<>(clock, timer, hedgedAttempts, sender, callback).sendRequest();
+  }
+
+  /** The attempt that has stored {@code change} can end after a later one that it has excluded. */
+  private void handleStoredChange(StateChange change, String newTag) {
+    if (state.canApply(change)) {
+      tag = newTag;
+      applyChange(change);
+    }
+    listener.handleOwnWrite(change, newTag);
+  }
+
+  private void handleWriteEnd(StateChange change) {
     writeStartNanos = Clock.NEVER;
-    if (newTag.isPresent()) {
-      if (state.canApply(change)) {
-        tag = newTag.get();
-        applyChange(change);
-      }
-      listener.handleOwnWrite(change, newTag.get());
-    } else if (state.getVersion() == change.baseVersion()) {
+    if (state.getVersion() == change.baseVersion()) {
       readBeforeWrite = requestRead();
     }
     listener.handleRequestEnd();
@@ -213,8 +251,8 @@ final class StateReplica {
 
   private void readObject() {
     long minimumVersion = state.getVersion();
-    store.get(
-        StoredState.OBJECT_NAME,
+    this.<Optional<StoredObject>>sendRequest(
+        reply -> store.get(StoredState.OBJECT_NAME, reply),
         Callback.of(
             object -> handleObject(object, Math.max(minimumVersion, copiedVersion)),
             failure -> failRead(failure.toString())));

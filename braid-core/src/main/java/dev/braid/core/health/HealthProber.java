@@ -2,6 +2,7 @@ package dev.braid.core.health;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.state.object.ObjectStore;
+import dev.braid.state.object.ThrottledException;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -43,8 +44,19 @@ public interface HealthProber {
     return 0;
   }
 
-  /** Reads an object that does not exist, which a store that is away cannot confirm. */
+  /**
+   * Reads an object that does not exist, which a store that is away cannot confirm. A throttled
+   * request is an answer too: the store would throttle the tasks on any other worker.
+   */
   static void probeStore(ObjectStore store, Runnable onAnswer) {
-    store.get("cluster/reachability", Callback.of(absent -> onAnswer.run(), failure -> {}));
+    store.get(
+        "cluster/reachability",
+        Callback.of(
+            absent -> onAnswer.run(),
+            failure -> {
+              if (failure instanceof ThrottledException) {
+                onAnswer.run();
+              }
+            }));
   }
 }

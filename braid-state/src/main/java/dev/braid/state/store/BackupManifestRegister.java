@@ -107,8 +107,9 @@ final class BackupManifestRegister {
   }
 
   private void readManifest(Runnable onRead, int attempt) {
-    context.getObject(
+    context.getLoadedObject(
         objectName,
+        /* sizeBytes= */ 0,
         stored -> {
           tag = stored.map(StoredObject::tag).orElse(null);
           damage = stored.map(object -> adoptManifest(object.content())).orElse(null);

@@ -149,8 +149,9 @@ final class CheckpointLoader {
         problems.isEmpty()
             && damage == null
             && (copied == null || !copied.id().equals(name.getCheckpointId()));
-    context.getObject(
-        name,
+    context.getLoadedObject(
+        context.getFullName(name),
+        listing.sizes().getOrDefault(name, 0L),
         stored -> {
           if (stored.isEmpty()) {
             rejectCandidate(name + " does not exist");

@@ -7,6 +7,7 @@ import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +126,7 @@ final class CheckpointWrite {
 
   private void handleRun(Run installed) {
     run = installed;
+    findLastSegment(installed).ifPresent(segment -> segment.isCheckpointPending = true);
     for (int index = 0; index < installed.segments.size() - 1; index++) {
       uploader.addSegment(installed.segments.get(index), installed::countWrittenSegment);
     }
@@ -163,11 +165,11 @@ final class CheckpointWrite {
   private void handleStored(Manifest manifest, Run ownRun) {
     storedManifest = manifest;
     maybeReportStored();
-    Segment segment =
-        ownRun.segments.isEmpty() ? null : ownRun.segments.get(ownRun.segments.size() - 1);
+    Segment segment = findLastSegment(ownRun).orElse(null);
     if (segment == null || segment.isRetired) {
       return;
     }
+    segment.isCheckpointPending = false;
     cache.writeSegment(
         segment,
         Objects.requireNonNull(segment.getData()),
@@ -175,6 +177,12 @@ final class CheckpointWrite {
           segment.setData(null);
           countLastSegment();
         });
+  }
+
+  private static Optional<Segment> findLastSegment(Run ownRun) {
+    return ownRun.segments.isEmpty()
+        ? Optional.empty()
+        : Optional.of(ownRun.segments.get(ownRun.segments.size() - 1));
   }
 
   private void countLastSegment() {

@@ -64,7 +64,7 @@ final class RunScrubber {
         queue.addLast(queue.removeFirst());
       }
     }
-    queue.removeIf(entry -> entry.segment().isRetired || entry.segment().isUploadPending);
+    queue.removeIf(entry -> !isStored(entry.segment()));
     Entry next = queue.poll();
     if (next == null) {
       nextSegmentNanos = nextPassNanos;
@@ -74,6 +74,10 @@ final class RunScrubber {
           context, next.segment().descriptor, isIntact -> handleResult(next, isIntact));
     }
     return nextSegmentNanos;
+  }
+
+  private static boolean isStored(Segment segment) {
+    return !segment.isRetired && !segment.isUploadPending && !segment.isCheckpointPending;
   }
 
   private void handleResult(Entry entry, boolean isIntact) {

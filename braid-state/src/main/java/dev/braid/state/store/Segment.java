@@ -34,6 +34,9 @@ final class Segment {
   /** Whether the object store has yet to get the segment, so that a read cannot fall back to it. */
   boolean isUploadPending;
 
+  /** Whether the segment is part of a checkpoint object whose PUT has not completed. */
+  boolean isCheckpointPending;
+
   /** Whether a compaction has replaced the segment, so that its object may be deleted. */
   boolean isRetired;
 

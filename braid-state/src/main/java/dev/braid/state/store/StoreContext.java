@@ -28,6 +28,7 @@ final class StoreContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreContext.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_DOUBLINGS = 7;
+  private static final long MAX_HEDGED_OBJECT_BYTES = 256 << 10;
 
   final StoreSpecification specification;
   final StoreResources resources;
@@ -46,6 +47,7 @@ final class StoreContext {
       new PriorityQueue<>(1, Comparator.comparingLong(Timer::deadlineNanos));
   private @Nullable RuntimeException failure;
   private boolean isClosed;
+  private boolean hasWritten;
   private long restoredBytes;
   private long pendingBytes;
 
@@ -149,6 +151,16 @@ final class StoreContext {
     sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
   }
 
+  /** Reads an object of about {@code sizeBytes} that the start of this epoch waits for. */
+  void getLoadedObject(String fullName, long sizeBytes, Consumer<Optional<StoredObject>> onResult) {
+    Consumer<Callback<Optional<StoredObject>>> request = reply -> getObjects().get(fullName, reply);
+    sendRequest(
+        "GET " + fullName,
+        sizeBytes <= MAX_HEDGED_OBJECT_BYTES ? hedgeDuringRecovery(request) : request,
+        onResult,
+        0);
+  }
+
   void getRange(ObjectName name, int offset, int length, Consumer<Optional<byte[]>> onResult) {
     getRange(name, offset, length, () -> false, onResult);
   }
@@ -180,6 +192,7 @@ final class StoreContext {
   }
 
   void putObject(String fullName, byte[] content, Runnable onStored) {
+    hasWritten = true;
     this.<String>sendRequest(
         "PUT " + fullName,
         reply -> getObjects().put(fullName, content, reply),
@@ -252,13 +265,25 @@ final class StoreContext {
 
     sendRequest(
         "LIST " + prefix,
-        request,
+        hedgeDuringRecovery(request),
         summaries -> onResult.accept(ObjectListing.parseListing(prefix, summaries)),
         0);
   }
 
   private ObjectStore getObjects() {
     return environment.objects();
+  }
+
+  /** A first epoch replaces no published results, and all tasks of a job start theirs together. */
+  private <T> Consumer<Callback<T>> hedgeDuringRecovery(Consumer<Callback<T>> request) {
+    if (specification.epoch() <= 1 || hasWritten) {
+      return request;
+    }
+    HedgedRequest.Timer timer =
+        (deadlineNanos, action) -> runContinuation(() -> scheduleAction(deadlineNanos, action));
+    return reply ->
+        new HedgedRequest<>(environment.clock(), timer, resources.hedgedAttempts, request, reply)
+            .sendRequest();
   }
 
   /** Sends a request until it succeeds, with exponential back-off and jitter. */
