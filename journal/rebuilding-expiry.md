@@ -69,3 +69,33 @@ a rebuild clears it. An owner with the flag and no checkpoint stops with `STATE_
 A partial task needs no flag. It reports "nothing has expired" only in its first epoch, and "unknown" after any restart without a
 checkpoint. That can ask for `--accept-loss` although nothing was lost, but only during the rebuild of its owner.
 `specs/expiry-deletion.pml` checks both rules.
+
+## The horizon moves into the task's own backup
+
+Everything above describes formats 3 to 6. That design lost `expired_count` with over 4,096 live windows, made every step of a horizon wait
+for two checkpoints of each partial task, and wrote each horizon to the cluster state, which goes to every worker. Once every task kept a
+[backup](backups.md), the owner's own state could hold the seal and all counts, with no counters by window.
+
+**The rule.** When the sinks have confirmed the last rows of sealed windows, the owner requests a backup of its next checkpoint. The horizon
+rises when that backup is stored. A successor rewrites the backup manifest after its fence, and restores nothing older than the backup. Its
+checkpoint's `maxHorizonMillis` therefore bounds every horizon that has taken effect.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which backup counts? | Decode the written time from any backup, or request one and remember its sequence. | The request. After a result topic has lost rows, an older backup still calls them written, and a copy in flight may replace it with a lower bound. `KEEP_WRITTEN_TIME` in `specs/expiry-backup.pml` shows the window returning. |
+| How often? | The periodic backup alone delays a retention of one second by ten minutes. A backup for every seal can mean one a second. | On request, one at a time and 5 s apart. A successor that refuses reads of possibly expired windows is exempt from the 5 s. |
+| What if checkpoints and backup are both lost? | Adopt the partial tasks' horizons after `--accept-loss`, or stop. | Stop. A partial task may not have learned the last horizon, so a window could return. |
+| How does an owner without any object know that? | `hasCheckpoints` alone would also stop owners that have expired nothing, and upgraded ones that a rebuild restores exactly. | Two reserved values of `CheckpointRecord.horizonMillis`: nothing has expired, and the horizon is in the backup. Each is written once in an owner's life, and the first horizon waits for the second. |
+
+**Upgrades.** Partial tasks keep the copy that an earlier release gave them until the horizon passes it, and `HorizonRecovery` still restores it.
+Nothing replicates the rebuilt owner's choice any more, so it publishes only once its own backup holds the adopted horizon
+(`PUBLISH_WHILE_RESTORING` in `specs/expiry-deletion.pml`). No repair accepts a lost horizon or count. An acceptance that an earlier release
+stored still applies to the rebuild that it was given for, and a further rebuild of that owner is refused.
+
+**Cost.** A step costs one incremental backup, with its two checkpoints. It no longer waits for a partial task that has no markers.
+In `ExpiryScheduleTest`, an owner that restarts just before its seal has now expired the window within a second, and before it had not.
+The cost in store requests was not measured on real processes.
+
+**What the cluster state no longer detects.** If someone replaces both an owner's checkpoints and its backup with older copies, the recorded
+horizon used to reveal that. Now only a partial task's report does, and the owner may publish until it arrives. If the backup is missing, the
+owner waits for all reports. Such a store has not kept what it acknowledged, which the promises assume.

@@ -1,79 +1,105 @@
 /*
- * An expired window stays expired when its owner is rebuilt: R13.
+ * An expired window stays expired when its owner restores its backup: R13.
  *
- * A backup is the number 2 * (the owner's rebuild count) + (1 if the window may have expired).
- * Two partial tasks store it. They restart from either checkpoint, and one of them may lose its
- * state. The owner is rebuilt once, and may then restart without a checkpoint.
+ * An owner seals one window, and its sink confirms the last row. The result topic may lose that row
+ * again. The backup is a copy of the older checkpoint, and its manifest is written at any later time,
+ * also after the epoch has ended. A successor loads either checkpoint or the backup before its
+ * fence, and all other checkpoints are deleted, so that no listing reveals them.
  *
- * Two properties are asserted. The rebuilt owner never publishes a window that had expired. And
- * once it has published the window, with late events, it never takes the old backup's counts.
+ * The property is that no read finds the window live after it has expired. A successor does not
+ * serve a window that its checkpoint holds as written.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
- * CHECK FAILURE_COUNT=4 NO_WAIT ONE_PARTIAL_TASK ONE_CHECKPOINT PUBLISH_WHILE_RESTORING
+ * CHECK EPOCH_COUNT=3,CHECKPOINT_COUNT=6 NO_WAIT SEAL_SUFFICES READ_BEFORE_FENCE NO_COMPARE_AND_SWAP KEEP_WRITTEN_TIME
  */
 
-#define max(a, b) ((a) > (b) -> (a) : (b))
+#define LIVE 0
+#define SEALED 1
+#define WRITTEN 2
 
 #ifndef NO_WAIT
 #define NO_WAIT 0
 #endif
-#ifndef ONE_PARTIAL_TASK
-#define ONE_PARTIAL_TASK 0
+#ifndef SEAL_SUFFICES
+#define SEAL_SUFFICES 0
 #endif
-#ifndef ONE_CHECKPOINT
-#define ONE_CHECKPOINT 0
+#ifndef READ_BEFORE_FENCE
+#define READ_BEFORE_FENCE 0
 #endif
-#ifndef PUBLISH_WHILE_RESTORING
-#define PUBLISH_WHILE_RESTORING 0
+#ifndef NO_COMPARE_AND_SWAP
+#define NO_COMPARE_AND_SWAP 0
+#endif
+#ifndef KEEP_WRITTEN_TIME
+#define KEEP_WRITTEN_TIME 0
 #endif
 
-byte failureCount, ownerBackup;
-byte backup[2], newerCheckpoint[2], olderCheckpoint[2], confirmed[2], durable[2];
-bool hasExpired, hasPublishedAgain;
+/* A checkpoint is 4 * its sequence + the window's state. Zero is the empty state. */
+#define getWindow(checkpoint) ((checkpoint) % 4)
 
-#define isReplicated (durable[0] >= ownerBackup && (durable[1] >= ownerBackup || ONE_PARTIAL_TASK))
+byte epoch = 1, window, sequence, ownCheckpointCount, requestedSequence;
+byte olderCheckpoint, newerCheckpoint, backup, loadedCheckpoint;
 
-active [2] proctype runPartialTask() {
-end:
-  do
-  :: backup[_pid] = max(backup[_pid], ownerBackup)
-  :: d_step {
-       olderCheckpoint[_pid] = newerCheckpoint[_pid];
-       newerCheckpoint[_pid] = backup[_pid];
-       durable[_pid] = (ONE_CHECKPOINT -> backup[_pid] : confirmed[_pid]);
-       confirmed[_pid] = backup[_pid]
-     }
-  :: atomic {
-       failureCount < FAILURE_COUNT;
-       failureCount++;
-       if
-       :: true
-       :: newerCheckpoint[_pid] = olderCheckpoint[_pid]
-       :: _pid == 0 -> newerCheckpoint[0] = 0; olderCheckpoint[0] = 0
-       fi;
-       backup[_pid] = newerCheckpoint[_pid];
-       confirmed[_pid] = 0;
-       durable[_pid] = 0
-     }
-  od
-}
+/* The manifest writes in flight, of this epoch and of an earlier one. */
+byte pendingCopy, lateCopy;
+bool isLoaded, isBackedUp, mayHaveExpired, hasExpired;
 
 active proctype runOwner() {
 end:
   do
-  :: d_step { ownerBackup == 0 -> ownerBackup = 1 }
-  :: d_step { ownerBackup == 1 && (isReplicated || NO_WAIT) -> hasExpired = true }
+  :: d_step { window < WRITTEN -> window++ }
   :: d_step {
-       failureCount < FAILURE_COUNT;
-       failureCount++;
-       ownerBackup = 2 + max(backup[0], backup[1]) % 2
+       window == WRITTEN;
+       window = SEALED;
+       requestedSequence = 0;
+       isBackedUp = isBackedUp && KEEP_WRITTEN_TIME
      }
   :: d_step {
-       ownerBackup >= 2 && (isReplicated || PUBLISH_WHILE_RESTORING);
+       sequence < CHECKPOINT_COUNT;
+       sequence++;
+       ownCheckpointCount++;
+       olderCheckpoint = newerCheckpoint;
+       newerCheckpoint = 4 * sequence + (mayHaveExpired -> WRITTEN : window)
+     }
+  :: d_step { ownCheckpointCount >= 2 && pendingCopy == 0 -> pendingCopy = olderCheckpoint }
+  :: d_step { pendingCopy != 0 -> backup = pendingCopy; pendingCopy = 0 }
+  :: d_step { lateCopy != 0 -> backup = (NO_COMPARE_AND_SWAP -> lateCopy : backup); lateCopy = 0 }
+  :: d_step {
+       requestedSequence == 0 && window >= (SEAL_SUFFICES -> SEALED : WRITTEN);
+       requestedSequence = sequence + 1
+     }
+  :: d_step { requestedSequence != 0 && backup / 4 >= requestedSequence -> isBackedUp = true }
+  :: d_step {
+       window == WRITTEN &&
+         (NO_WAIT -> getWindow(olderCheckpoint) == WRITTEN && getWindow(newerCheckpoint) == WRITTEN
+                  : isBackedUp);
+       mayHaveExpired = true;
+       hasExpired = true
+     }
+  :: d_step { !mayHaveExpired -> assert(!hasExpired) }
+  :: atomic {
+       !isLoaded && epoch < EPOCH_COUNT;
        if
-       :: ownerBackup == 2 -> assert(!hasExpired); hasPublishedAgain = true
-       :: else -> assert(!hasPublishedAgain); hasExpired = true
-       fi
+       :: loadedCheckpoint = newerCheckpoint
+       :: loadedCheckpoint = olderCheckpoint
+       :: loadedCheckpoint = backup
+       fi;
+       isLoaded = true
+     }
+  :: d_step {
+       isLoaded;
+       newerCheckpoint =
+         (backup > loadedCheckpoint && !READ_BEFORE_FENCE -> backup : loadedCheckpoint);
+       olderCheckpoint = newerCheckpoint;
+       mayHaveExpired = getWindow(newerCheckpoint) == WRITTEN;
+       window = (mayHaveExpired -> SEALED : getWindow(newerCheckpoint));
+       epoch++;
+       lateCopy = (pendingCopy != 0 -> pendingCopy : lateCopy);
+       pendingCopy = 0;
+       ownCheckpointCount = 0;
+       requestedSequence = 0;
+       loadedCheckpoint = 0;
+       isBackedUp = false;
+       isLoaded = false
      }
   od
 }

@@ -14,7 +14,24 @@ second new checkpoint. It started from zero without a failure, and an expired wi
 **Cost.** None is known.
 
 **What remains.** The deletion goes unnoticed if it precedes the owner's first start under this release. The store is then the same as that of a job that was upgraded
-before its first checkpoint. Kafka need not differ either, because rows are published before any checkpoint. `DeletionAtUpgradeTest` has the expected failure.
+before its first checkpoint. Kafka need not differ either, because rows are published before any checkpoint.
+
+**Proof that no fix exists.** Take a job of a release that recorded nothing about checkpoints. Its input ends with a late event `e` of window `w`.
+
+| | History A | History B |
+| --- | --- | --- |
+| Checkpoints | They are written, and all are deleted after the cluster has stopped. | No PUT of a checkpoint succeeds before the cluster is killed. |
+| Window `w` | It expires. A read answers 410, and `e` is left out. | It stays live. The cluster is killed before it reads `e`. |
+| Group offsets | Commits are best effort, and none succeeds. | Nothing is checkpointed, so none advances. |
+| Correct after the upgrade | `w` stays expired. | `w` is served, and counts `e`. |
+
+The cluster state, the empty prefixes, the input and the result topic are equal, because rows are published without a checkpoint, and an expiry
+writes nothing to Kafka. Only the reader knows of the 410. No node can therefore give both answers. Stopping is right in A, but in B it stops an
+intact job for good, which breaks automatic recovery and the promise that stored state opens.
+
+**Behaviour.** The owner replays from the job's first record, and stops if Kafka lacks it. Each row then has all events of its last published
+version, so no version falls and each event counts once. In A, `w` returns with `e`, and expires again.
+`DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` checks the replay.
 
 **Failed attempt.** Every owner in a cluster state before version 4 counted as having checkpoints. A job that had run for 10 s under da05373 then failed after an ordinary
 upgrade, with all four owners asking for a repair. It was undone, because it stops intact jobs.

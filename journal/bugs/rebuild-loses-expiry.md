@@ -46,3 +46,10 @@ can need `--accept-loss` until the next one takes effect. The upgrade has no tes
 | Widen the boundaries with the span of the live windows | One far future time or a long backlog would delay an expiry beyond its documented lag. |
 | Sum the versions of the sealed rows with a scan | Each step of the horizon scans the whole state, and a successor that adopts a horizon needs the sum at once. |
 | Back up the count of expired events with the cursors at which it was taken | This needs no counters, and is the most promising. Sources must cut the replay at those cursors, which changes the protocol, and each backup grows with the partitions. |
+
+## Last fix: the owner restores its own backup
+
+A horizon now [takes effect only once the owner's backup holds it](../rebuilding-expiry.md#the-horizon-moves-into-the-tasks-own-backup). The backup has
+the count and the cursors of one instant, so it needs no counters by window. This is the table's last option, without a change of the protocol.
+`ExpiryScheduleTest.ownerThatHasTooManyWindowsIsRestoredExactly` replaces the expected failure. An upgraded owner that has no backup yet, and whose
+count cannot be restored, stays stopped.

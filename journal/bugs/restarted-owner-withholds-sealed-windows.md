@@ -13,7 +13,7 @@ started the interval of 500 ms between such writes.
 
 **Failed attempt.** Ending only the current interval at a restart did not help, because the other owner's record came later.
 
-**What remains.** The wait for partial tasks and the store, since serving the window could return an expired one. It is a
+**What remains.** The wait for the store, which now takes the owner's [backup](../rebuilding-expiry.md#the-horizon-moves-into-the-tasks-own-backup) in place of both, since serving the window could return an expired one. It is a
 [stated exception](../../docs/promises.md#exceptions), which `IsolationChecker` does not excuse once the owner is `running`. That seed passes with the fix, but
 another can show the wait again.
 

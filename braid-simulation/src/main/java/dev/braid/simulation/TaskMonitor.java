@@ -160,14 +160,7 @@ public final class TaskMonitor implements TaskObserver {
       Optional<RestoredCheckpoint> checkpoint = loop.findRestoredCheckpoint(storagePrefix);
       if (checkpoint.isPresent()) {
         countRestore(report.task(), checkpoint.get());
-      } else if (report.epoch() > 1) {
-        simulation
-            .getCheckers()
-            .getExpiry()
-            .recordRestartWithoutState(simulation.getTopology(), report.task());
       }
-    } else if (report.state().isPublishing()) {
-      simulation.getCheckers().getExpiry().recordPublishing(report.task());
     }
     boolean isSuperseded = report.epoch() < registry.getEpoch(report.task());
     simulation.getCheckers().getFinalCheckpoint().checkReport(taskName, report);

@@ -320,7 +320,7 @@ class AcceptedLossTest {
     assertOwnerKeepsSplitEvents();
   }
 
-  /** The partial tasks have stored a horizon, and cannot know that it has not taken effect. */
+  /** The window is sealed, but the owner's backup, and so its horizon, is held back. */
   @Test
   void addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill() {
     long startMillis = SimulationContext.START_WALL_MILLIS - 3_600_000;
@@ -335,6 +335,15 @@ class AcceptedLossTest {
     job.simulation.getProducer().produceEvent(0, List.of(job.key), false, startMillis);
     job.simulation.runFor(5 * SECOND);
     var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    var backups =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request ->
+                    request.target().startsWith("backups/")
+                        && request.target().endsWith(".checkpoint"));
     for (int second = 0; second < 20; second++) {
       job.produceColdEvents(0, 3);
       job.produceColdEvents(1, 3);
@@ -346,9 +355,12 @@ class AcceptedLossTest {
     job.simulation.getCheckers().recordLateSink(0);
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isFalse();
 
+    // A checkpoint that is still being written would survive the damage.
+    job.simulation.runFor(5 * SECOND);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
     job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
     reports.dropItems();
+    backups.dropItems();
     rows.dropItems();
     RepairOutcomes.assertRepaired(job);
 

@@ -87,17 +87,15 @@ class AddedSinkScheduleTest {
   }
 
   /** The sink is added at each step of the window's expiry. No task crashes. */
-  @Test
-  void expiringWindowStaysReadableDuringTheFill() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiringWindowStaysReadableDuringTheFill(boolean holdsBackups) {
     List<ReadResult.Status> statuses =
         IntStream.range(0, 24)
-            .mapToObj(step -> readExpiringWindowDuringFill(step * SECOND / 2))
+            .mapToObj(step -> readExpiringWindowDuringFill(step * SECOND / 2, holdsBackups))
             .toList();
 
-    expectFailure(
-        "Windows that are about to expire are unavailable during an added sink's fill",
-        "UNAVAILABLE",
-        () -> assertThat(statuses).allMatch(status -> status != ReadResult.Status.UNAVAILABLE));
+    assertThat(statuses).doesNotContain(ReadResult.Status.UNAVAILABLE);
   }
 
   @ParameterizedTest
@@ -279,11 +277,22 @@ class AddedSinkScheduleTest {
         });
   }
 
-  private static ReadResult.Status readExpiringWindowDuringFill(long updateDelayNanos) {
+  private static ReadResult.Status readExpiringWindowDuringFill(
+      long updateDelayNanos, boolean holdsBackups) {
     AddedSinkScheduleTest test = new AddedSinkScheduleTest();
     ScriptedJob job = test.job;
     job.simulation.getCheckers().recordLateSink(0);
     test.produceWindow();
+    // A slow backup prolongs the step between the window's last row and its expiry.
+    job.simulation
+        .getBucket()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request ->
+                holdsBackups
+                    && request.target().startsWith("backups/")
+                    && request.target().endsWith(".checkpoint"));
     test.advanceEventTime();
     job.simulation.runFor(updateDelayNanos);
     job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));

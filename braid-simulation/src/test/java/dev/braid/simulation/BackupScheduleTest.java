@@ -95,7 +95,7 @@ class BackupScheduleTest {
       assertThat(job.readKey(job.getLoop(job.owner), windowKey).row().version()).isZero();
     }
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isTrue();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
     job.assertConverges();
   }
 

@@ -1,33 +1,53 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.OwnerMetadata;
+import dev.braid.core.metadata.PartialMetadata;
+import dev.braid.core.metadata.StoredExpiry;
+import dev.braid.core.metadata.TaskMetadata;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateCodec;
+import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.simulation.checker.Observation;
 import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.WindowShape;
+import dev.braid.state.CheckpointId;
+import dev.braid.state.Horizon;
+import dev.braid.state.format.CheckpointObject;
+import dev.braid.state.format.Manifest;
+import dev.braid.state.format.ObjectName;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
-/** All tasks of a view with a retention lose their objects while the cluster is down (R13). */
+/** Tasks of a view with a retention lose their objects while the cluster is down (R13). */
 class DeletionAtUpgradeTest {
+  private static final long OLD_MILLIS = SimulationContext.START_WALL_MILLIS - 7_200_000;
   private static final String STATE_OBJECT = "cluster/state";
 
   private final ScriptedJob job =
       new ScriptedJob(
           options -> {
             options.window = new WindowShape(60_000, 1, 60_000);
-            options.windowStartMillis = SimulationContext.START_WALL_MILLIS;
+            options.windowStartMillis = OLD_MILLIS;
           });
 
   @Test
@@ -37,21 +57,149 @@ class DeletionAtUpgradeTest {
     assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
   }
 
+  /** This state equals that of an intact job which was upgraded before its first checkpoint. */
   @Test
-  void ownerFailsWithTheClusterStateOfAnEarlierRelease() {
+  void ownerWithoutACheckpointRecordReplaysAllInput() {
     restartWithoutObjects(unused -> CheckpointRecord.NONE);
 
-    expectFailure(
-        "A deletion of all objects of a windowed view can go unnoticed at an upgrade",
-        "but was: RUNNING",
-        () -> assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED));
+    job.assertConverges();
+    assertThat(readWindow(SimulationContext.START_WALL_MILLIS).row().version()).isEqualTo(10);
   }
 
   @Test
-  void ownerFailsIfItHasRestoredASealSinceTheUpgrade() {
+  void ownerWithoutABackupIsRebuiltWithTheHorizonAndCountsOfAnEarlierRelease() {
+    upgradeAndRebuildOwner(/* hasExpiryBackups= */ true);
+
+    job.assertConverges();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(2);
+  }
+
+  @Test
+  void rebuiltOwnerPublishesOnlyOnceItsBackupHoldsTheAdoptedHorizon() {
+    upgradeAndRebuildOwner(/* hasExpiryBackups= */ true);
+    var copies =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request ->
+                    request.target().startsWith("backups/")
+                        && request.target().endsWith(".checkpoint"));
+    job.simulation.runFor(20 * SECOND);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+
+    copies.releaseItems();
+    job.assertConverges();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+  }
+
+  @Test
+  void rebuiltOwnerStopsIfNoPartialTaskHasTheRecordedHorizon() {
+    upgradeAndRebuildOwner(/* hasExpiryBackups= */ false);
+    job.simulation.runFor(30 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+    assertThat(job.countPath("repair refused")).isPositive();
+  }
+
+  /** Format version 4 recorded that an owner has checkpoints, but none of its horizons. */
+  @Test
+  void rebuiltOwnerStopsIfNeitherARecordNorAPartialTaskExcludesAnExpiry() {
+    restartWithoutObjects(
+        record -> CheckpointRecord.ofExpiry(record.hasCheckpoints(), Horizon.NO_TIME));
+    new RepairOperator(job.simulation, job.simulation.getContext().random().split(), true)
+        .startRepairing();
+    job.simulation.runFor(30 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+    assertThat(job.countPath("repair refused")).isPositive();
+  }
+
+  /** Expires a window, and converts the stored state to what format version 6 had in its place. */
+  private void upgradeAndRebuildOwner(boolean hasExpiryBackups) {
+    expireWindow();
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    List<StoredExpiry> states = new ArrayList<>();
+    editCheckpoints(job.owner, metadata -> states.add(((OwnerMetadata) metadata).expiry()));
+    StoredExpiry expiry = states.get(states.size() - 1);
+    long[] counts =
+        LongStream.concat(Arrays.stream(expiry.counts().includedCounts()), LongStream.of(1))
+            .toArray();
+    ExpiryBackup backup =
+        new ExpiryBackup(
+            new ExpiryBackup.Version(0, expiry.horizonMillis()), 1, counts, new byte[0]);
+    for (TaskId partial : job.partials) {
+      int edge = new KeyRouter(job.simulation.getTopology()).listOwners(partial).indexOf(job.owner);
+      editCheckpoints(
+          partial,
+          metadata ->
+              ((PartialMetadata) metadata).expiry().backups()[edge] =
+                  hasExpiryBackups ? backup : null);
+    }
+    deleteBackups();
+    editStoredRecords(
+        record ->
+            record.isHorizonInBackup()
+                ? CheckpointRecord.ofExpiry(true, expiry.horizonMillis())
+                : record);
+    Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ true);
+    for (int partition = 0; partition < 2; partition++) {
+      job.simulation.getProducer().produceEvent(partition, List.of(job.key), false, OLD_MILLIS);
+    }
+    job.faults.healCluster();
+    new RepairOperator(
+            job.simulation, job.simulation.getContext().random().split(), !hasExpiryBackups)
+        .startRepairing();
+  }
+
+  private void deleteBackups() {
+    var bucket = job.simulation.getBucket();
+    bucket.listObjects("backups/").forEach(object -> bucket.deleteObject(object.name()));
+  }
+
+  private void editCheckpoints(TaskId task, Consumer<TaskMetadata> editor) {
+    var bucket = job.simulation.getBucket();
+    String prefix = job.simulation.getTopology().getStoragePrefix(task);
+    for (var object : bucket.listObjects(prefix)) {
+      if (object.name().endsWith(".checkpoint")) {
+        byte[] content = bucket.findObject(object.name()).orElseThrow().content();
+        Manifest manifest =
+            CheckpointObject.decodeManifest(
+                ObjectName.parseName(object.name().substring(prefix.length())).orElseThrow(),
+                content);
+        TaskMetadata metadata =
+            MetadataCodec.decodeMetadata(manifest.metadata(), job.simulation.getTopology(), task);
+        editor.accept(metadata);
+        // The original object may hold a segment, so the edited manifest gets a later sequence.
+        CheckpointId id = new CheckpointId(manifest.id().epoch(), manifest.id().sequence() + 1000);
+        Manifest edited =
+            new Manifest(
+                id,
+                manifest.lazyWidth(),
+                manifest.residentWidth(),
+                manifest.runs(),
+                manifest.residentSections(),
+                MetadataCodec.encodeMetadata(metadata),
+                manifest.stateName());
+        bucket.putObject(
+            prefix + ObjectName.ofCheckpoint(id), new CheckpointObject(id).encodeObject(edited));
+      }
+    }
+  }
+
+  private Observation.Read readWindow(long timeMillis) {
+    return job.readKey(
+        job.getLoop(job.owner),
+        job.simulation.getProducer().getWindowKey(job.key, timeMillis - timeMillis % 60_000));
+  }
+
+  private void expireWindow() {
     var producer = job.simulation.getProducer();
-    producer.produceEvent(
-        0, List.of(job.key), false, SimulationContext.START_WALL_MILLIS - 7_200_000);
+    producer.produceEvent(0, List.of(job.key), false, OLD_MILLIS);
     for (int round = 0; round < 150; round++) {
       for (int partition = 0; partition < 2; partition++) {
         producer.produceEvent(
@@ -60,6 +208,11 @@ class DeletionAtUpgradeTest {
       job.simulation.runFor(SECOND / 5);
     }
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS)).isPositive();
+  }
+
+  @Test
+  void ownerFailsIfItHasRestoredASealSinceTheUpgrade() {
+    expireWindow();
     job.faults.crashCluster();
     job.simulation.runFor(SECOND);
     editStoredRecords(unused -> CheckpointRecord.NONE);
@@ -85,6 +238,7 @@ class DeletionAtUpgradeTest {
     job.faults.crashCluster();
     job.simulation.runFor(SECOND);
     editStoredRecords(recordEditor);
+    deleteBackups();
     job.simulation
         .getTopology()
         .listTasks()

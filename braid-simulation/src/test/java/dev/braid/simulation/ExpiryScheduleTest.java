@@ -24,7 +24,9 @@ import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -113,7 +115,6 @@ class ExpiryScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isPositive();
   }
 
-  /** With this many windows, a backup has no counts that could make up for a lost seal. */
   @ParameterizedTest
   @CsvSource({
     "LOST_PUT, 2",
@@ -344,8 +345,8 @@ class ExpiryScheduleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void rebuiltOwnerKeepsItsHorizonAndCountWhileOnePartialTaskHasItsState(int lostPartialCount) {
+  @ValueSource(ints = {0, 1, 2})
+  void restoredOwnerKeepsItsHorizonAndCount(int lostPartialCount) {
     produceHotWindow();
     runWithLateEvents(20 * SECOND);
     job.assertConverges();
@@ -356,7 +357,7 @@ class ExpiryScheduleTest {
     loseState(List.of(job.owner));
     startRepairing(false);
     job.simulation.runFor(10 * SECOND);
-    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isZero();
     produceEvents(0, 30, OLD_MILLIS);
 
     job.assertConverges();
@@ -365,7 +366,7 @@ class ExpiryScheduleTest {
   }
 
   @Test
-  void windowStaysExpiredIfTheClusterCrashesAtOnceAndItsOwnerIsRebuilt() {
+  void windowStaysExpiredIfTheClusterCrashesAtOnceAndItsOwnerLosesItsCheckpoints() {
     produceHotWindow();
     for (int round = 0; !readWindow(OLD_MILLIS).isExpired(); round++) {
       assertThat(round).as("rounds until the window has expired").isLessThan(300);
@@ -379,35 +380,31 @@ class ExpiryScheduleTest {
     startRepairing(false);
 
     job.assertConverges();
-    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isZero();
     assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
   }
 
   @Test
-  void ownerStopsForAnAcceptedLossIfItsPartialTasksLoseTheirStateDuringItsRebuild() {
+  void windowStaysExpiredIfThePartialTasksLoseTheirStateDuringItsOwnersRestore() {
     produceHotWindow();
     runUntilExpired(OLD_MILLIS);
     var frames = job.holdPackets(MessageType.ROW_FRAME, job.partials);
     loseState(List.of(job.owner));
     startRepairing(true);
     job.simulation.runFor(5 * SECOND);
-    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isZero();
 
     loseState(job.partials);
     job.simulation.runFor(5 * SECOND);
     frames.dropItems();
 
-    job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertWindowStaysExpiredWithoutALoss();
   }
 
-  /**
-   * The sources lose their objects too, so that none remembers an acknowledgement. Partial tasks
-   * with rows fail like the owner, so the first repair names the loss.
-   */
+  /** The sources lose their objects too, so that none remembers an acknowledgement. */
   @ParameterizedTest
   @CsvSource({"true, false", "false, false", "true, true", "false, true"})
-  void ownerNeedsAnAcceptedLossIfTheObjectsOfAllItsPartialTasksWereDeleted(
+  void windowStaysExpiredIfTheCheckpointsOfAllTasksWereDeleted(
       boolean deletesOwnerObjects, boolean splitsKey) {
     if (splitsKey) {
       produceHotWindow();
@@ -433,19 +430,55 @@ class ExpiryScheduleTest {
     produceEvents(1, 5, OLD_MILLIS);
     job.faults.healCluster();
     job.simulation.runFor(20 * SECOND);
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
 
-    startRepairing(true);
-    job.assertConverges();
-    assertThat(job.simulation.getTopology().repairs().permitsExpiryLoss(job.owner)).isTrue();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST"))
-        .isEqualTo(splitsKey ? 0 : 1);
-    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    startRepairing(false);
+    assertWindowStaysExpiredWithoutALoss();
   }
 
-  /** An earlier release has recorded none of its horizons. */
+  private void assertWindowStaysExpiredWithoutALoss() {
+    job.assertConverges();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
+    assertThat(job.simulation.getTopology().repairs().countRebuilds(job.owner)).isZero();
+  }
+
+  /** The partial tasks never learn of the horizon, so only the cluster state reveals it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ownerStopsIfItLosesItsCheckpointsAndItsBackupAfterAnExpiry(boolean deletesObjects) {
+    produceEvents(0, 1, OLD_MILLIS);
+    job.simulation.runFor(SECOND);
+    var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
+    for (int round = 0; !readWindow(OLD_MILLIS).isExpired(); round++) {
+      assertThat(round).as("rounds until the window has expired").isLessThan(600);
+      job.produceColdEvents(0, 1);
+      job.produceColdEvents(1, 1);
+      job.simulation.runFor(100 * MILLISECOND);
+    }
+
+    job.faults.crashCluster();
+    job.simulation.runFor(SECOND);
+    statuses.dropItems();
+    SimulatedBucket bucket = job.simulation.getBucket();
+    bucket
+        .listObjects(job.simulation.getTopology().getBackupPrefix(job.owner))
+        .forEach(object -> bucket.deleteObject(object.name()));
+    Damage.loseState(job.simulation, job.owner, deletesObjects);
+    produceEvents(1, 1, OLD_MILLIS);
+    job.faults.healCluster();
+    startRepairing(true);
+
+    assertOwnerStopsAndItsRepairIsRefused();
+  }
+
+  private void assertOwnerStopsAndItsRepairIsRefused() {
+    job.simulation.runFor(30 * SECOND);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+    assertThat(job.countPath("repair refused")).isPositive();
+  }
+
   @Test
-  void ownerWithoutARecordedHorizonNeedsAnAcceptedLossIfNoPartialTaskHasABackup() {
+  void ownerThatHasExpiredNoWindowIsRebuiltWithoutTheStateOfItsPartialTasks() {
     // Partition 1 has no event time, so the horizon does not start. No partial task gets a row.
     produceEvents(0, ScriptedJob.BLOCK_SIZE, OLD_MILLIS);
     job.simulation.runFor(13 * SECOND);
@@ -458,21 +491,58 @@ class ExpiryScheduleTest {
         .forEach(task -> Damage.loseState(job.simulation, task, true));
     Damage.loseState(job.simulation, job.owner, false);
     job.faults.healCluster();
-    startRepairing(true);
+    startRepairing(false);
 
     job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
+    assertWindowIsLiveThenExpiresWhole();
   }
 
-  @Test
-  void horizonWaitsUntilThePartialTasksHaveStoredItsBackup() {
+  @ParameterizedTest
+  @ValueSource(strings = {".checkpoint", "manifest"})
+  void horizonWaitsUntilTheOwnersBackupIsStored(String objectSuffix) {
     produceHotWindow();
-    var puts = job.holdStoreRequests(job.partials.get(0), "put", "");
+    String prefix = job.simulation.getTopology().getBackupPrefix(job.owner);
+    var puts =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request ->
+                    request.target().startsWith(prefix) && request.target().endsWith(objectSuffix));
     runAtTime(NEW_MILLIS, 30 * SECOND, 0, 1);
     assertThat(readWindow(OLD_MILLIS).isExpired()).isFalse();
 
     puts.releaseItems();
     runUntilExpired(OLD_MILLIS);
+  }
+
+  @Test
+  void shortRetentionExpiresInTimeWithABoundedRateOfBackups() {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.checkpointIntervalNanos = 30 * SECOND;
+              options.window = new WindowShape(100, 1, 1000);
+              options.windowStartMillis = OLD_MILLIS;
+            });
+    Set<Long> horizons = new HashSet<>();
+    for (int round = 0; round < 400; round++) {
+      long nowMillis = job.simulation.getContext().getWallMillis();
+      // Late events make the owner checkpoint, and so seal, as often as it may.
+      produceEvents(1, 1, nowMillis - 5000);
+      runAtTime(nowMillis, 1, 0, 1);
+      if (round >= 100) {
+        long horizonMillis = job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS);
+        assertThat(nowMillis - 1000 - horizonMillis)
+            .as("lag of the horizon")
+            .isBetween(0L, 17_000L);
+        horizons.add(horizonMillis);
+      }
+    }
+
+    assertThat(horizons).as("horizons in 60 s, with one backup each").hasSizeBetween(4, 13);
+    job.assertConverges();
   }
 
   @Test
@@ -501,16 +571,16 @@ class ExpiryScheduleTest {
   }
 
   @Test
-  void ownerThatHadTooManyWindowsIsRebuiltExactlyOnceTheyHaveExpired() {
+  void ownerThatHadTooManyWindowsIsRestoredExactlyOnceTheyHaveExpired() {
     produceManyWindows(-MINUTE_MILLIS);
     runUntilExpired(OLD_MILLIS);
     produceEvents(1, 3, OLD_MILLIS);
     job.assertConverges();
 
-    assertRebuildKeepsTheExpiredCount();
+    assertRestoreKeepsTheExpiredCount();
   }
 
-  private void assertRebuildKeepsTheExpiredCount() {
+  private void assertRestoreKeepsTheExpiredCount() {
     long expiredCount = job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS);
 
     loseState(List.of(job.owner));
@@ -518,7 +588,7 @@ class ExpiryScheduleTest {
     job.simulation.runFor(10 * SECOND);
 
     job.assertConverges();
-    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isOne();
+    assertThat(job.countPath("REBUILD of AGGREGATE after STATE_LOST")).isZero();
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS))
         .isPositive()
         .isEqualTo(expiredCount);
@@ -527,7 +597,7 @@ class ExpiryScheduleTest {
 
   /** The retention holds 12,000 windows, so the limit on counters is exceeded at all times. */
   @Test
-  void ownerWhoseRetentionHoldsManyWindowsIsRebuiltExactly() {
+  void ownerWhoseRetentionHoldsManyWindowsIsRestoredExactly() {
     long slideMillis = 100;
     job =
         new ScriptedJob(
@@ -543,21 +613,17 @@ class ExpiryScheduleTest {
     // A checkpoint that is still being written would survive the damage.
     job.simulation.runFor(5 * SECOND);
 
-    assertRebuildKeepsTheExpiredCount();
+    assertRestoreKeepsTheExpiredCount();
   }
 
   @Test
-  void ownerThatHasTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount() {
+  void ownerThatHasTooManyWindowsIsRestoredExactly() {
     produceManyWindows(MINUTE_MILLIS);
     runUntilExpired(OLD_MILLIS);
-
-    loseState(List.of(job.owner));
-    startRepairing(true);
-    job.simulation.runFor(10 * SECOND);
-
+    produceEvents(1, 3, OLD_MILLIS);
     job.assertConverges();
-    assertThat(job.countPath("SKIP_GAP of AGGREGATE after EXPIRY_LOST")).isOne();
-    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+
+    assertRestoreKeepsTheExpiredCount();
   }
 
   /** Appends events in 9,000 windows, which lie {@code stepMillis} apart. */
@@ -615,9 +681,7 @@ class ExpiryScheduleTest {
 
     job.simulation.runFor(SECOND);
 
-    // The fourth checkpoint is the first that contains the window's seal.
-    assertThat(readWindow(OLD_MILLIS).result().status())
-        .isEqualTo(checkpointCount < 4 ? ReadResult.Status.OK : ReadResult.Status.EXPIRED);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.EXPIRED);
     job.assertConverges();
   }
 
@@ -641,17 +705,6 @@ class ExpiryScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isEqualTo(100);
     laterReports.releaseItems();
     job.assertConverges();
-  }
-
-  @Test
-  void ownerThatHasTooManyWindowsIsRebuiltWithoutALoss() {
-    ownerThatHasTooManyWindowsKeepsItsHorizonButStopsForTheLossOfItsCount();
-
-    String path = "SKIP_GAP of AGGREGATE after EXPIRY_LOST";
-    expectFailure(
-        "A rebuild loses the expired_count of a task with many live windows",
-        path,
-        () -> assertThat(job.countPath(path)).as(path).isZero());
   }
 
   private static ScriptedJob createJob(Consumer<ScriptedJob.Options> configuration) {

@@ -276,7 +276,7 @@ class MarkerScheduleTest {
   }
 
   @Test
-  void ownerSendsItsBackupToANewEpochOfAPartialTask() {
+  void ownerSubscribesToANewEpochOfAPartialTask() {
     createJobWithRetention();
     assertThat(countEdgeMessages()).isZero();
     var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.owner));
@@ -289,8 +289,9 @@ class MarkerScheduleTest {
     job.assertConverges();
   }
 
-  @Test
-  void ownerWithAnOutdatedCheckpointWaitsForItsHorizon() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow(boolean hasBackup) {
     createJobWithRetention();
     produceEvents(0, job.key, 1);
     job.simulation.runFor(5 * SECOND);
@@ -298,18 +299,28 @@ class MarkerScheduleTest {
     expireWindow();
 
     holdPartialTasks();
+    job.faults.restartTask(job.owner, 2 * SECOND);
+    job.simulation.runFor(SECOND);
+    var bucket = job.simulation.getBucket();
+    if (!hasBackup) {
+      bucket
+          .listObjects(job.simulation.getTopology().getBackupPrefix(job.owner))
+          .forEach(object -> bucket.deleteObject(object.name()));
+    }
     Damage.loseState(job.simulation, job.owner, true);
-    job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
-    outdatedObjects.forEach(job.simulation.getBucket()::putObject);
-    job.restartTasks(job.owner);
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), false)
+    outdatedObjects.forEach(bucket::putObject);
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), !hasBackup)
         .startRepairing();
     job.simulation.runFor(10 * SECOND);
 
-    assertThat(job.countPath("RESTART of AGGREGATE after STATE_OUTDATED")).isOne();
     assertThat(job.readKey(job.getLoop(job.owner), getRowKey(job.key)).result().status())
-        .isEqualTo(ReadResult.Status.UNAVAILABLE);
-    job.assertConverges();
+        .isEqualTo(hasBackup ? ReadResult.Status.EXPIRED : ReadResult.Status.UNAVAILABLE);
+    if (hasBackup) {
+      job.assertConverges();
+    } else {
+      job.simulation.runFor(OUTAGE_NANOS);
+      assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+    }
   }
 
   /** Leaves the partial tasks down, with events that only the owner's last epoch has published. */

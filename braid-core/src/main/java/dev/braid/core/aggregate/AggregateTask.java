@@ -129,11 +129,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public void start() {
-    deltas.start();
-    lostInput.start();
     if (expiry != null) {
       expiry.start();
     }
+    deltas.start();
+    lostInput.start();
     partials.startWithClosedEdges();
   }
 
@@ -205,8 +205,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public boolean isPublishing() {
-    return snapshots.isPassedForUnmarkedKeys()
-        && (expiry == null || !expiry.getReplication().isRestoring(deltas.mayBeOutdated()));
+    return snapshots.isPassedForUnmarkedKeys() && (expiry == null || expiry.permitsPublishing());
   }
 
   @Override

@@ -15,8 +15,8 @@ import java.util.OptionalLong;
  * total of its expired windows, which a replay does not change, and the owner subtracts the
  * versions of the slots that it had for them.
  *
- * <p>A rebuilt owner counts its own events in the same way: it subtracts those that the windows'
- * last rows included from those that it replays.
+ * <p>An owner that is rebuilt with an earlier release's horizon counts its own events in the same
+ * way: it subtracts those that the windows' last rows included from those that it replays.
  */
 final class ExpiredEventCount {
   private static final long UNKNOWN = StoredExpiredCounts.UNKNOWN;
@@ -139,7 +139,7 @@ final class ExpiredEventCount {
   }
 
   /** Returns {@link ExpiryBackup#includedCounts} for a time at or after the owner's horizon. */
-  long[] computeIncludedCounts(long horizonMillis) {
+  private long[] computeIncludedCounts(long horizonMillis) {
     int fanOut = includedCounts.length;
     long[] counts = new long[fanOut + 1];
     for (int candidate = 0; candidate < fanOut; candidate++) {
@@ -188,7 +188,8 @@ final class ExpiredEventCount {
     return ownWindowCounts.findLastWindowEnd();
   }
 
-  private void discardIncludedCounts() {
+  /** Stops counting by window, which only {@link #restoreIncludedCounts} needs. */
+  void discardIncludedCounts() {
     ownWindowCounts.takeCount(0, Long.MAX_VALUE);
     ownIncludedCount = UNKNOWN;
   }

@@ -12,6 +12,7 @@ import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A partial task's copy of each owner's horizon, and the number of its events below it (R13). */
 final class PartialExpiry {
@@ -28,7 +29,9 @@ final class PartialExpiry {
   /** By edge, the number of events in the rows above the applied horizon. */
   private final WindowCounts eventCounts;
 
-  private final StoredExpiryBackups backups;
+  /** By edge, what an earlier release has stored, or null if that is lost or superseded. */
+  private final @Nullable ExpiryBackup[] backups;
+
   private long storeHorizonMillis = Horizon.NO_TIME;
   private boolean hasUnconfirmedCheckpoint;
 
@@ -47,7 +50,11 @@ final class PartialExpiry {
     reportedHorizons = appliedHorizons.clone();
     eventCounts = new WindowCounts(window, edgeCount);
     eventCounts.restoreFrom(stored.eventCounts());
-    backups = new StoredExpiryBackups(context, store, stored.backups());
+    backups = stored.backups().clone();
+    // A later epoch cannot tell whether its predecessors wrote no checkpoint or all were deleted.
+    if (store.getRestoredCheckpoint().isEmpty() && context.isFirstEpoch()) {
+      Arrays.fill(backups, ExpiryBackup.INITIAL);
+    }
   }
 
   StoredPartialExpiry captureState() {
@@ -56,27 +63,24 @@ final class PartialExpiry {
         appliedHorizons.clone(),
         discardedCounts.clone(),
         eventCounts.captureState(),
-        backups.captureState());
+        backups.clone());
   }
 
   void handleConfirmation() {
     hasUnconfirmedCheckpoint = false;
-    backups.handleConfirmation(store.isRestoreVerified());
   }
 
-  /** Returns how urgently the owners' backups or expired objects need a checkpoint. */
+  /** Returns how urgently expired objects need a checkpoint. */
   Checkpointer.Urgency getUrgency() {
-    if (!store.isRestoreVerified()) {
-      return Checkpointer.Urgency.NONE;
-    }
-    Checkpointer.Urgency urgency = backups.getUrgency();
-    return urgency == Checkpointer.Urgency.NONE && store.hasExpiredObjects()
+    return store.isRestoreVerified() && store.hasExpiredObjects()
         ? Checkpointer.Urgency.BY_AGE
-        : urgency;
+        : Checkpointer.Urgency.NONE;
   }
 
-  void recordHorizon(int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {
-    backups.recordBackup(edge, backup, isBackupUrgent);
+  void recordHorizon(int edge, long horizonMillis) {
+    if (backups[edge] != null && horizonMillis > backups[edge].version().horizonMillis()) {
+      backups[edge] = null;
+    }
     reportedHorizons[edge] = Math.max(reportedHorizons[edge], horizonMillis);
   }
 
@@ -118,7 +122,6 @@ final class PartialExpiry {
         isDrained ? progressMillis.getAsLong() : Horizon.NO_TIME,
         appliedHorizons[edge],
         discardedCounts[edge],
-        backups.getBackup(edge),
-        backups.getDurableVersion(edge));
+        backups[edge]);
   }
 }

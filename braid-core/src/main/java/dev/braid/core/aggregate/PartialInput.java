@@ -2,7 +2,6 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.edge.DeltaReceiver;
@@ -78,7 +77,7 @@ final class PartialInput implements RowReceiver.Listener {
   /** The candidates whose slots have changed since the last capture. */
   private final BitSet uncapturedCandidates = new BitSet();
 
-  private ExpiryBackup.Version sentBackupVersion = ExpiryBackup.INITIAL.version();
+  private long sentHorizonMillis = Horizon.NO_TIME;
   private boolean hasCaughtUp;
 
   PartialInput(
@@ -230,16 +229,6 @@ final class PartialInput implements RowReceiver.Listener {
   }
 
   @Override
-  public @Nullable ExpiryBackup getExpiryBackup() {
-    return expiry == null ? null : expiry.getReplication().getBackup();
-  }
-
-  @Override
-  public boolean isBackupUrgent() {
-    return expiry != null && expiry.isBackupUrgent();
-  }
-
-  @Override
   public long getCoveredStamp(int edge) {
     return coveredStamps[edge];
   }
@@ -279,7 +268,7 @@ final class PartialInput implements RowReceiver.Listener {
         progress.recordProgress(edge, closeNanos.length);
       }
     }
-    sendChangedBackup();
+    sendChangedHorizon();
     return Math.min(deadline, receiver.step(nowNanos));
   }
 
@@ -303,7 +292,7 @@ final class PartialInput implements RowReceiver.Listener {
     return Clock.NEVER;
   }
 
-  /** A new epoch of a partial task may have lost the owner's horizon and backup. */
+  /** A new epoch of a partial task may have lost the owner's horizon. */
   private boolean isEdgeNeeded(int edge) {
     int candidate = candidatesByEdge[edge];
     return markers.hasMarkers(candidate)
@@ -316,13 +305,10 @@ final class PartialInput implements RowReceiver.Listener {
     return context.getPlacement().getEpoch(receiver.getSender(edge));
   }
 
-  /**
-   * Sends a new backup at once, because the horizon waits until the partial tasks have stored it.
-   */
-  private void sendChangedBackup() {
-    ExpiryBackup backup = getExpiryBackup();
-    if (backup != null && backup.version().isAfter(sentBackupVersion)) {
-      sentBackupVersion = backup.version();
+  /** Lets the partial tasks discard their rows, and report their counts, without delay. */
+  private void sendChangedHorizon() {
+    if (getHorizonMillis() > sentHorizonMillis) {
+      sentHorizonMillis = getHorizonMillis();
       receiver.sendAllStatuses();
     }
   }

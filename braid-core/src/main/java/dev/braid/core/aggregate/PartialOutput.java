@@ -3,7 +3,6 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
@@ -209,10 +208,9 @@ final class PartialOutput implements UnconfirmedRows.Table {
   }
 
   @Override
-  public void handleHorizon(
-      int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {
+  public void handleHorizon(int edge, long horizonMillis) {
     if (expiry != null) {
-      expiry.recordHorizon(edge, horizonMillis, backup, isBackupUrgent);
+      expiry.recordHorizon(edge, horizonMillis);
     }
   }
 

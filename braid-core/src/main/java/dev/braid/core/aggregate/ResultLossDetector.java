@@ -1,6 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -108,14 +106,13 @@ final class ResultLossDetector {
   }
 
   StoredResultState captureState() {
-    return describeState(WindowOffsets::listEntries);
-  }
-
-  /** Returns what an owner that is rebuilt with {@code horizonMillis} needs of this state. */
-  byte[] createBackup(long horizonMillis) {
-    ByteWriter writer = new ByteWriter();
-    describeState(offsets -> offsets.summarizeEntries(horizonMillis)).writeTo(writer);
-    return writer.toByteArray();
+    List<StoredResultState.Partition> partitions = new ArrayList<>();
+    offsetsByPartition.forEach(
+        (key, offsets) ->
+            partitions.add(
+                new StoredResultState.Partition(
+                    key.sink(), key.partition(), offsets.listEntries())));
+    return new StoredResultState(losses, partitions);
   }
 
   /** Adds the state that a checkpoint or a backup holds. */
@@ -124,16 +121,6 @@ final class ResultLossDetector {
     for (StoredResultState.Partition partition : stored.partitions()) {
       partition.entries().forEach(getOffsets(partition.sink(), partition.partition())::addEntry);
     }
-  }
-
-  private StoredResultState describeState(Function<WindowOffsets, List<Entry>> entrySelector) {
-    List<StoredResultState.Partition> partitions = new ArrayList<>();
-    offsetsByPartition.forEach(
-        (key, offsets) ->
-            partitions.add(
-                new StoredResultState.Partition(
-                    key.sink(), key.partition(), entrySelector.apply(offsets))));
-    return new StoredResultState(losses, partitions);
   }
 
   private void addLosses(List<ResultLoss> added) {

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  *       late PUT of this epoch may have sealed them with fewer events.
  *   <li><em>Sealed</em>, once the announcement is durable: further events count as expired.
  *   <li>The <em>horizon</em>, once the seal and the sinks' confirmation of the last rows are
- *       durable, and the cluster state has recorded it: reads answer expired, and the owner and its
- *       partial tasks discard the rows.
+ *       durable and in the task's backup ({@link HorizonLimit}): reads answer expired, and the
+ *       owner and its partial tasks discard the rows.
  * </ol>
  *
  * <p>The horizon stops once the view has a sink that this epoch does not feed, so the next epoch
@@ -76,7 +76,7 @@ final class WindowExpiry {
     long findFirstUnconfirmedTime(KeyTime keyTime);
   }
 
-  private record Capture(long announcedMillis, long sealedMillis, long writtenMillis) {}
+  private record Capture(long announcedMillis, long sealedMillis) {}
 
   private final TaskContext context;
   private final TaskStore store;
@@ -85,7 +85,8 @@ final class WindowExpiry {
   private final KeyTime windowEnd;
   private final ExpiredEventCount expiredCount;
   private final ResultLossDetector lossDetector;
-  private final ExpiryReplication replication;
+  private final HorizonRecovery recovery;
+  private final HorizonLimit horizonLimit;
   private final RowWriteTimes writeTimes;
   private final long[] partialProgressMillis;
 
@@ -104,9 +105,6 @@ final class WindowExpiry {
   private long horizonMillis;
   private long storeHorizonMillis = Horizon.NO_TIME;
 
-  /** The horizon that the cluster state is to record. */
-  private long requestedHorizonMillis = Horizon.NO_TIME;
-
   /** The windows that end by this time are sealed, and the sinks have confirmed their last rows. */
   private long writtenMillis = Horizon.NO_TIME;
 
@@ -119,6 +117,7 @@ final class WindowExpiry {
   private @Nullable Capture confirmed;
   private Capture durable;
   private boolean hasDurableCheckpoints;
+  private boolean isStarted;
   private long nextAttemptNanos;
 
   /** When the durable seal last rose, or had no window to pass. */
@@ -145,15 +144,16 @@ final class WindowExpiry {
     hasRestoredResultState = stored.resultState() != null;
     lossDetector.restoreState(
         Objects.requireNonNullElse(stored.resultState(), StoredResultState.EMPTY));
-    replication =
-        new ExpiryReplication(context, store, expiredCount, lossDetector, stored.isRestoring());
+    horizonLimit = new HorizonLimit(context, store.getBackup());
+    recovery =
+        new HorizonRecovery(context, store, expiredCount, lossDetector, stored.isRestoring());
     restoredSealedMillis = sealedMillis;
     restoredMaxHorizonMillis = stored.maxHorizonMillis();
     writeTimes = new RowWriteTimes(owner::getCompleteThroughMillis, stored.writeTimes());
     // An earlier release has stored no times, but the counts name the last window.
     expiredCount.findLastWindowEnd().ifPresent(writeTimes::recordEarlierChange);
     withheldMillis = announcedMillis;
-    durable = new Capture(horizonMillis, horizonMillis, horizonMillis);
+    durable = new Capture(horizonMillis, horizonMillis);
     partialProgressMillis = new long[fanOut];
     Arrays.fill(partialProgressMillis, Horizon.NO_TIME);
     maxLagMillis =
@@ -170,11 +170,12 @@ final class WindowExpiry {
 
     // An earlier release may have expired the sealed windows without any CheckpointRecord.
     hasDurableCheckpoints = restoredSealedMillis != Horizon.NO_TIME;
-    replication.start(restoredSealedMillis);
+    isStarted = true;
+    recovery.start(restoredSealedMillis);
+    long recordedMillis =
+        context.getPlacement().getCheckpointRecord(context.getId()).getLegacyHorizonMillis();
     restoredMaxHorizonMillis =
-        Math.max(
-            restoredMaxHorizonMillis,
-            Math.min(restoredSealedMillis, replication.getRecordedHorizonMillis()));
+        Math.max(restoredMaxHorizonMillis, Math.min(restoredSealedMillis, recordedMillis));
   }
 
   /**
@@ -227,12 +228,18 @@ final class WindowExpiry {
   }
 
   /** Returns whether {@link #findRefusal} finds windows unavailable until the horizon rises. */
-  boolean isBackupUrgent() {
+  private boolean isBackupUrgent() {
     return horizonMillis < restoredMaxHorizonMillis;
   }
 
   CheckpointRecord describeCheckpoints() {
-    return CheckpointRecord.ofExpiry(hasDurableCheckpoints, requestedHorizonMillis);
+    if (horizonLimit.needsRecord()) {
+      return CheckpointRecord.HORIZON_IN_BACKUP;
+    }
+    CheckpointRecord record = CheckpointRecord.ofExpiry(hasDurableCheckpoints, Horizon.NO_TIME);
+    return isStarted && restoredSealedMillis == Horizon.NO_TIME && permitsPublishing()
+        ? record.mergeRecord(CheckpointRecord.NO_EXPIRED_WINDOWS)
+        : record;
   }
 
   long getEndMillis(byte[] key, int length) {
@@ -262,8 +269,9 @@ final class WindowExpiry {
     return horizonMillis;
   }
 
-  ExpiryReplication getReplication() {
-    return replication;
+  /** Returns false while the restored seal may precede a horizon that has taken effect. */
+  boolean permitsPublishing() {
+    return recovery.permitsPublishing();
   }
 
   /** Returns false if an earlier release has not stored where it wrote each window. */
@@ -285,23 +293,14 @@ final class WindowExpiry {
   /** Takes a partial task's report. The rows of its frame must be applied before the next step. */
   void handleReport(int candidate, ExpiryReport report) {
     ExpiryBackup backup = report.backup();
-    if (backup != null && replication.isRestoring(/* mayBeOutdated= */ true)) {
+    if (backup != null && !recovery.permitsPublishing()) {
       // The bound of an outdated checkpoint does not cover the horizons that followed it.
       restoredMaxHorizonMillis =
           Math.max(
               restoredMaxHorizonMillis,
               Math.min(restoredSealedMillis, backup.version().horizonMillis()));
     }
-    long previousDurableMillis =
-        isBackupUrgent() ? replication.computeDurableHorizonMillis() : Long.MAX_VALUE;
-    raiseHorizon(replication.handleReport(candidate, report, sealedMillis, horizonMillis));
-    if (isBackupUrgent() && replication.computeDurableHorizonMillis() > previousDurableMillis) {
-      nextAttemptNanos = context.getNanos();
-    }
-    if (requestedHorizonMillis < horizonMillis) {
-      // A horizon from an earlier release or from a partial task's backup may have no record yet.
-      requestedHorizonMillis = Math.min(horizonMillis, replication.computeDurableHorizonMillis());
-    }
+    raiseHorizon(recovery.handleReport(candidate, report, sealedMillis));
     if (report.progressMillis() != Horizon.NO_TIME) {
       partialProgressMillis[candidate] = report.progressMillis();
     }
@@ -313,9 +312,9 @@ final class WindowExpiry {
     }
   }
 
-  /** Returns whether {@code candidate} has yet to report that it has the horizon and the backup. */
+  /** Returns whether {@code candidate} has yet to report that it has the horizon. */
   boolean needsReport(int candidate) {
-    return !countedCandidates.get(candidate) || !replication.hasStoredBackup(candidate);
+    return !countedCandidates.get(candidate);
   }
 
   /** Seals and expires the windows that are due. Returns the time of the next call. */
@@ -331,26 +330,18 @@ final class WindowExpiry {
     if (!isAdvancing(computeBoundMillis())) {
       lastAdvanceNanos = nowNanos;
     }
-    boolean hasNewRecord =
-        horizonMillis < requestedHorizonMillis
-            && horizonMillis < replication.getRecordedHorizonMillis();
-    if (horizonMillis < durable.sealedMillis() && (hasNewRecord || nowNanos >= nextAttemptNanos)) {
+    if (horizonMillis < sealedMillis && nowNanos >= nextAttemptNanos) {
       nextAttemptNanos = nowNanos + context.getSettings().progressIntervalNanos();
-      long limitMillis = Math.min(durable.sealedMillis(), findLastConfirmedBoundary());
-      writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
-      if (!owner.lacksSinkOutput()) {
-        long replicatedMillis = replication.replicateHorizon(window.findLatestStart(limitMillis));
-        requestedHorizonMillis = Math.min(replicatedMillis, computeDurableWrittenMillis());
-        raiseHorizon(Math.min(requestedHorizonMillis, replication.getRecordedHorizonMillis()));
-      } else {
-        requestedHorizonMillis = Math.min(requestedHorizonMillis, horizonMillis);
-      }
+      raiseWrittenTime();
+    }
+    if (isStarted && isRestoreVerified() && recovery.isHorizonKnown()) {
+      advanceHorizon(nowNanos);
     }
     // A manifest that is being written must reference every row above the horizon in its metadata.
     if (unconfirmed == null) {
       expireStoredRows();
     }
-    return horizonMillis < durable.sealedMillis() ? nextAttemptNanos : Clock.NEVER;
+    return horizonMillis < sealedMillis ? nextAttemptNanos : Clock.NEVER;
   }
 
   Checkpointer.Urgency getUrgency() {
@@ -360,10 +351,7 @@ final class WindowExpiry {
     if (hasWithheldWindows()) {
       return isWithheldRowNeeded ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
     }
-    if (Math.max(horizonMillis, computeDurableWrittenMillis())
-        < Math.min(writtenMillis, durable.sealedMillis())) {
-      return isBackupUrgent() ? Checkpointer.Urgency.IMMEDIATE : Checkpointer.Urgency.BY_VOLUME;
-    }
+
     long boundMillis = computeBoundMillis();
     boolean isAdvancing = isAdvancing(boundMillis);
     // The bound stands still while the input is silent, so the lag is measured on both clocks.
@@ -381,11 +369,8 @@ final class WindowExpiry {
 
   StoredExpiry captureState() {
     announcedMillis = chooseAnnouncement(computeBoundMillis());
-    if (writtenMillis < sealedMillis) {
-      long limitMillis = Math.min(sealedMillis, findLastConfirmedBoundary());
-      writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
-    }
-    unconfirmed = new Capture(announcedMillis, sealedMillis, writtenMillis);
+    raiseWrittenTime();
+    unconfirmed = new Capture(announcedMillis, sealedMillis);
     // While this checkpoint is retained, the horizon cannot pass its writtenMillis. So a successor
     // can serve the later sealed windows without waiting for a slow sink or a fill.
     long maxHorizonMillis =
@@ -395,7 +380,7 @@ final class WindowExpiry {
         sealedMillis,
         horizonMillis,
         maxHorizonMillis,
-        replication.isRebuildPending(),
+        recovery.isRestoring(),
         expiredCount.captureState(),
         lossDetector.captureState(),
         writeTimes.captureState());
@@ -411,9 +396,6 @@ final class WindowExpiry {
       durable = confirmed;
       hasDurableCheckpoints = true;
       withheldMillis = Horizon.NO_TIME;
-      if (isBackupUrgent()) {
-        nextAttemptNanos = context.getNanos();
-      }
     }
     confirmed = unconfirmed;
     unconfirmed = null;
@@ -442,16 +424,26 @@ final class WindowExpiry {
     return store.getPendingBytes() == 0;
   }
 
-  /**
-   * Returns the lowest {@link #writtenMillis} that a successor may restore. A successor adopts this
-   * epoch's horizon from the partial tasks, and must know where the rows up to it were written.
-   */
-  private long computeDurableWrittenMillis() {
-    return Math.min(
-        durable.writtenMillis(),
-        Math.min(
-            Objects.requireNonNullElse(confirmed, durable).writtenMillis(),
-            Objects.requireNonNullElse(unconfirmed, durable).writtenMillis()));
+  private void raiseWrittenTime() {
+    if (writtenMillis < sealedMillis) {
+      long limitMillis = Math.min(sealedMillis, findLastConfirmedBoundary());
+      writtenMillis = Math.max(writtenMillis, window.findLatestStart(limitMillis));
+    }
+  }
+
+  /** A backup is the older of two confirmed checkpoints, so the seal that it holds is durable. */
+  private void advanceHorizon(long nowNanos) {
+    if (recovery.isRestoring()) {
+      horizonLimit.maybeRequestBackup(sealedMillis, /* isUrgent= */ true, nowNanos);
+      if (horizonLimit.getMillis() >= sealedMillis) {
+        horizonLimit.discardWrittenTime();
+        recovery.finishRestore();
+        context.requestStep();
+      }
+    } else if (writtenMillis > horizonMillis && !owner.lacksSinkOutput()) {
+      horizonLimit.maybeRequestBackup(writtenMillis, isBackupUrgent(), nowNanos);
+      raiseHorizon(horizonLimit.getMillis());
+    }
   }
 
   /** Returns the highest horizon that this epoch or an earlier one can have had. */
@@ -497,6 +489,9 @@ final class WindowExpiry {
       announcedMillis = Math.max(announcedMillis, millis);
       expiredCount.expireWindows(new Horizon(windowEnd, millis));
       writeTimes.expireWindows(millis);
+      if (horizonLimit.isRecorded()) {
+        expiredCount.discardIncludedCounts();
+      }
     }
   }
 

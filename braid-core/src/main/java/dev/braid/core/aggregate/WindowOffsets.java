@@ -65,15 +65,6 @@ final class WindowOffsets {
     return List.copyOf(entries);
   }
 
-  /** Returns at most one entry, which covers the windows that end by {@code horizonMillis}. */
-  List<Entry> summarizeEntries(long horizonMillis) {
-    return entries.stream()
-        .filter(entry -> entry.firstEndMillis() <= horizonMillis)
-        .reduce(Entry::extendTo)
-        .stream()
-        .toList();
-  }
-
   /**
    * Returns the factor by which a merge of the entry at {@code index} with the next one can
    * overstate the age of a lost window. Recent entries, which a truncation hits first, thus stay

@@ -6,8 +6,9 @@ import dev.braid.state.Horizon;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of an owner's expiry that a replay of the input cannot derive. Its partial tasks store
- * it, and return it to the owner after a rebuild (R13).
+ * The part of an owner's expiry that a replay of the input cannot derive. Checkpoint metadata of
+ * versions 3 to 6 stored it in the partial tasks. They keep it for a rebuild of the owner until its
+ * horizon passes it, because an upgraded task has no backup of its own yet (R13).
  *
  * @param sinkCount the number of the view's sinks that have the last rows up to the horizon
  * @param includedCounts the number of events in the last rows of all windows up to the horizon, by
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ExpiryBackup(
     Version version, int sinkCount, long[] includedCounts, byte[] resultState) {
-  /** The backup of an owner that has expired no window. */
+  /** The backup of an owner that has expired no window under an earlier release. */
   public static final ExpiryBackup INITIAL =
       new ExpiryBackup(new Version(0, Horizon.NO_TIME), 0, new long[0], new byte[0]);
 

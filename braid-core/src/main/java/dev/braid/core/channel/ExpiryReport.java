@@ -11,22 +11,20 @@ import org.jspecify.annotations.Nullable;
  *     dev.braid.state.Horizon#NO_TIME}
  * @param horizonMillis the task has no rows of this owner's windows that end at or before this time
  * @param discardedEventCount the number of all its events in those windows, late or not
- * @param backup the newest backup that the owner has sent, or null if the task has lost it
- * @param durableVersion no successor of the task can restore a backup before this version
+ * @param backup what an earlier release has stored in the task, or null if that is lost or
+ *     superseded
  */
 public record ExpiryReport(
     long progressMillis,
     long horizonMillis,
     long discardedEventCount,
-    @Nullable ExpiryBackup backup,
-    ExpiryBackup.Version durableVersion) {
+    @Nullable ExpiryBackup backup) {
   static ExpiryReport readFrom(ByteReader reader) {
     return new ExpiryReport(
         reader.readSignedVarLong(),
         reader.readSignedVarLong(),
         reader.readVarLong(),
-        ExpiryBackup.readNullable(reader),
-        ExpiryBackup.Version.readFrom(reader));
+        ExpiryBackup.readNullable(reader));
   }
 
   void writeTo(ByteWriter writer) {
@@ -34,6 +32,5 @@ public record ExpiryReport(
     writer.writeSignedVarLong(horizonMillis);
     writer.writeVarLong(discardedEventCount);
     ExpiryBackup.writeNullable(backup, writer);
-    durableVersion.writeTo(writer);
   }
 }

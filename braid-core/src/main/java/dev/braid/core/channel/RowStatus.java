@@ -6,7 +6,6 @@ import dev.braid.core.connector.ResultPosition;
 import dev.braid.state.Horizon;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A receiver's state on a row edge. It is idempotent, so it is repeated in place of a retry.
@@ -23,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  *     above these offsets and those of higher leader epochs, and this subscription needs every row.
  * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
- * @param expiryBackup from an owner: what its partial task is to store. Without it, {@code
- *     horizonMillis} is not sent.
- * @param isBackupUrgent from an owner: it refuses reads of some windows until {@code expiryBackup}
- *     is durable
  */
 public record RowStatus(
     Subscription subscription,
@@ -37,9 +32,7 @@ public record RowStatus(
     ResultPosition resultPosition,
     ResultPosition retainedPosition,
     List<RejectedRow> rejectedRows,
-    long horizonMillis,
-    @Nullable ExpiryBackup expiryBackup,
-    boolean isBackupUrgent)
+    long horizonMillis)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -51,9 +44,7 @@ public record RowStatus(
         ResultPosition.readFrom(reader),
         ResultPosition.readFrom(reader),
         Stream.generate(() -> RejectedRow.readFrom(reader)).limit(reader.readCount()).toList(),
-        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
-        reader.hasRemaining() ? ExpiryBackup.readNullable(reader) : null,
-        reader.hasRemaining() && reader.readBoolean());
+        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME);
   }
 
   @Override
@@ -67,10 +58,8 @@ public record RowStatus(
     retainedPosition.writeTo(writer);
     writer.writeVarLong(rejectedRows.size());
     rejectedRows.forEach(row -> row.writeTo(writer));
-    if (expiryBackup != null) {
+    if (horizonMillis != Horizon.NO_TIME) {
       writer.writeSignedVarLong(horizonMillis);
-      ExpiryBackup.writeNullable(expiryBackup, writer);
-      writer.writeBoolean(isBackupUrgent);
     }
   }
 }

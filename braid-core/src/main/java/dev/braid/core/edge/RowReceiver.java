@@ -1,7 +1,6 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.runtime.Clock;
-import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -17,7 +16,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of a task's row edges. It passes on the frames of each current subscription in
@@ -37,16 +35,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
     /** Returns {@link RowStatus#horizonMillis}. */
     default long getHorizonMillis() {
       return Horizon.NO_TIME;
-    }
-
-    /** Returns {@link RowStatus#expiryBackup}. */
-    default @Nullable ExpiryBackup getExpiryBackup() {
-      return null;
-    }
-
-    /** Returns {@link RowStatus#isBackupUrgent}. */
-    default boolean isBackupUrgent() {
-      return false;
     }
 
     /** Returns {@link RowStatus#coveredStamp}. */
@@ -225,8 +213,6 @@ public final class RowReceiver implements Subscriptions.Receiver {
         listener.getResultPosition(),
         retainedPositions.getOrDefault(edge, ResultPosition.NONE),
         rejectedRowsByEdge.getOrDefault(edge, List.of()),
-        listener.getHorizonMillis(),
-        listener.getExpiryBackup(),
-        listener.isBackupUrgent());
+        listener.getHorizonMillis());
   }
 }

@@ -198,10 +198,7 @@ public final class RowSender {
     }
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
-      if (status.expiryBackup() != null) {
-        table.handleHorizon(
-            edge, status.horizonMillis(), status.expiryBackup(), status.isBackupUrgent());
-      }
+      table.handleHorizon(edge, status.horizonMillis());
     }
     boolean isPositionChecked = status.confirmedSequence() > 0;
     if (match != Subscribers.Match.STALE && isPositionChecked && context.getLease().isValid()) {

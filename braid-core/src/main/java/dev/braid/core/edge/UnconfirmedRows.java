@@ -1,7 +1,6 @@
 package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.ExpiryReport;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.channel.RowFrame;
@@ -65,9 +64,8 @@ public final class UnconfirmedRows {
       return 0;
     }
 
-    /** Learns a receiver's {@link RowStatus#horizonMillis} and {@link RowStatus#expiryBackup}. */
-    default void handleHorizon(
-        int edge, long horizonMillis, ExpiryBackup backup, boolean isBackupUrgent) {}
+    /** Learns a receiver's {@link RowStatus#horizonMillis}. */
+    default void handleHorizon(int edge, long horizonMillis) {}
 
     /** Returns {@link RowFrame#expiry}. {@code isDrained} tells that no row waits for the edge. */
     default @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {

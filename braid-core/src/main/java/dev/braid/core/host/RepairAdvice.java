@@ -28,12 +28,12 @@ final class RepairAdvice {
               "If the other cluster is gone for good, run `braid repair %s --take-over`"
                   .formatted(job.name());
           case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
-          case EXPIRY_LOST, EXPIRED_ROWS_LOST ->
+          case EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
           case TRUNCATED ->
               "If a replica with those records leads again, run `braid restart %s %s`. %s"
                   .formatted(job.name(), job.getTaskName(task), lossAdvice);
-          case DELETED, DIVERGED, SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP -> lossAdvice;
+          case DELETED, DIVERGED, EXPIRY_LOST, SPLIT_EVENTS_LOST, STATE_PRECEDES_GAP -> lossAdvice;
           case UNREADABLE ->
               "To try again, run `braid restart %s %s`. %s"
                   .formatted(job.name(), job.getTaskName(task), lossAdvice);

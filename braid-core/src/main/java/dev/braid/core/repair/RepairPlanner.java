@@ -120,7 +120,7 @@ public final class RepairPlanner {
       }
     }
     failures.stream().filter(failure -> !isHaltedSource(failure)).forEach(this::repairTask);
-    gaps.addAll(ExpiryLosses.listLosses(job, failures, gaps, wallMillis));
+
     List<ResultTopic> results = replaceResultTopics();
     return job.withRepairs(
         topics.inputTopicId(),
@@ -148,12 +148,8 @@ public final class RepairPlanner {
               task.kind() == TaskKind.SINK
                   ? "its result topic has events that Kafka has lost"
                   : "Kafka cannot supply all records after its saved state");
-      case EXTERNAL,
-          TOPIC_CHANGED,
-          TOPIC_IN_USE,
-          FUNCTION_FAILED,
-          EXPIRY_LOST,
-          EXPIRED_ROWS_LOST -> {}
+      case EXPIRY_LOST -> throw createExpiryRefusal(task);
+      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, EXPIRED_ROWS_LOST -> {}
     }
   }
 
@@ -161,6 +157,10 @@ public final class RepairPlanner {
   private void checkRebuildIsExact(TaskId task, Diagnosis diagnosis) {
     if (task.kind() != TaskKind.AGGREGATE && task.kind() != TaskKind.PARTIAL) {
       return;
+    }
+    // With an earlier release's acceptance, the rebuilt owner would not stop at an inexact count.
+    if (task.kind() == TaskKind.AGGREGATE && job.repairs().permitsExpiryLoss(task)) {
+      throw createExpiryRefusal(task);
     }
     int group = job.findGroup(task.stage());
     List<TaskId> contributors = new ArrayList<>(List.of(task));
@@ -176,6 +176,13 @@ public final class RepairPlanner {
       throw new RepairRefusedException(
           job, task, "its state is lost, and Kafka no longer has all records of the job");
     }
+  }
+
+  private RepairRefusedException createExpiryRefusal(TaskId task) {
+    return new RepairRefusedException(
+        job,
+        task,
+        "its state is lost, and a replay cannot tell which windows and events had expired");
   }
 
   private boolean isInputRecreated() {

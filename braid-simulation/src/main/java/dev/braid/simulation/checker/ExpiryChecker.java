@@ -7,7 +7,6 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.SinkPlan;
-import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.EventProducer;
@@ -15,10 +14,8 @@ import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +36,6 @@ public final class ExpiryChecker {
   private final Map<TopicKey, Long> resultVersions = new HashMap<>();
   private final Map<TaskValue, Long> reportedValues = new HashMap<>();
   private final BitSet viewsWithLostCount = new BitSet();
-  private final BitSet viewsWithLostHorizon = new BitSet();
-  private final Set<TaskId> tasksRestartedWithoutState = new HashSet<>();
-  private final Set<TaskId> ownersRebuildingWithLoss = new HashSet<>();
 
   ExpiryChecker(
       SimulationContext context,
@@ -57,35 +51,6 @@ public final class ExpiryChecker {
   /** Declares that {@code view} has lost events, or its count of expired ones. */
   public void permitLostCount(int view) {
     viewsWithLostCount.set(view);
-  }
-
-  /**
-   * Declares that the operator has accepted a loss in the rebuild of {@code owner}. Returns whether
-   * it may have lost every copy of its horizon already.
-   */
-  public boolean recordAcceptedLoss(JobTopology job, TaskId owner) {
-    ownersRebuildingWithLoss.add(owner);
-    return maybePermitLostHorizon(job, owner);
-  }
-
-  /** Ends a rebuild of {@code task}, whose accepted loss then excuses no later one. */
-  public void recordPublishing(TaskId task) {
-    ownersRebuildingWithLoss.remove(task);
-  }
-
-  /** Declares that an epoch of {@code task} after the first has started without a checkpoint. */
-  public void recordRestartWithoutState(JobTopology job, TaskId task) {
-    tasksRestartedWithoutState.add(task);
-    ownersRebuildingWithLoss.forEach(owner -> maybePermitLostHorizon(job, owner));
-  }
-
-  public boolean hasLateSink() {
-    return !lateSinks.isEmpty();
-  }
-
-  /** Declares that an added sink may lack {@code key} if its retention had ended by the update. */
-  public void permitLateSinkOmission(KeyHistory key) {
-    lateSinks.permitOmission(key);
   }
 
   public void checkObservation(Observation observation) {
@@ -112,8 +77,7 @@ public final class ExpiryChecker {
         startNanos = Long.MIN_VALUE;
       }
     }
-    if (!viewsWithLostHorizon.get(key.getView())
-        && expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
+    if (expiredNanos.getOrDefault(key, Clock.NEVER) < startNanos) {
       throw new Violation(ExpiryChecker.class, observation + " follows the window's expiry");
     }
     highestVersions.merge(key, observation.row().version(), Math::max);
@@ -127,9 +91,9 @@ public final class ExpiryChecker {
         continue;
       }
       Long previous = reportedValues.put(new TaskValue(statistics.task(), metric), value);
-      BitSet exemptViews =
-          metric == TaskMetric.EXPIRED_EVENTS ? viewsWithLostCount : viewsWithLostHorizon;
-      if (!exemptViews.get(statistics.task().stage()) && previous != null && value < previous) {
+      boolean isExempt =
+          metric == TaskMetric.EXPIRED_EVENTS && viewsWithLostCount.get(statistics.task().stage());
+      if (!isExempt && previous != null && value < previous) {
         throw new Violation(
             ExpiryChecker.class,
             "%s of %s fell from %d to %d".formatted(metric, statistics.task(), previous, value));
@@ -164,20 +128,6 @@ public final class ExpiryChecker {
       }
     }
     return null;
-  }
-
-  private boolean maybePermitLostHorizon(JobTopology job, TaskId owner) {
-    boolean mayLackBackups =
-        new KeyRouter(job)
-            .listCandidates(owner).stream()
-                .allMatch(
-                    partial ->
-                        job.repairs().countRebuilds(partial) > 0
-                            || tasksRestartedWithoutState.contains(partial));
-    if (mayLackBackups) {
-      viewsWithLostHorizon.set(owner.stage());
-    }
-    return mayLackBackups;
   }
 
   private void checkExpiredRead(Observation.Read read) {

@@ -15,7 +15,6 @@ final class LateSinks {
   /** The keys for which a read that began after the update has returned a value. */
   private final Set<KeyHistory> liveKeys = new HashSet<>();
 
-  private final Set<KeyHistory> omissibleKeys = new HashSet<>();
   private long updateNanos = Long.MAX_VALUE;
 
   void addSink(int sink) {
@@ -35,22 +34,12 @@ final class LateSinks {
     }
   }
 
-  void permitOmission(KeyHistory key) {
-    omissibleKeys.add(key);
-  }
-
-  boolean isEmpty() {
-    return sinks.isEmpty();
-  }
-
   boolean isLate(int sink) {
     return sinks.get(sink);
   }
 
   /** Returns whether {@code key} may have expired before {@code sink} was added. */
   boolean mayOmit(int sink, KeyHistory key) {
-    return isLate(sink)
-        && key.getExpiryNanos() <= updateNanos
-        && (!liveKeys.contains(key) || omissibleKeys.contains(key));
+    return isLate(sink) && key.getExpiryNanos() <= updateNanos && !liveKeys.contains(key);
   }
 }

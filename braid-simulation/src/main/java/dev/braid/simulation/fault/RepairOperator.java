@@ -3,7 +3,6 @@ package dev.braid.simulation.fault;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.braid.base.runtime.Callback;
-import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskReport;
@@ -12,7 +11,6 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.core.repair.RepairPlanner;
 import dev.braid.core.repair.RepairRefusedException;
@@ -105,12 +103,7 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
     }
     KeyRouter router = new KeyRouter(job);
     ExpiryChecker expiry = simulation.getCheckers().getExpiry();
-    boolean mayLackExpiryBackup =
-        gap.cause() == Diagnosis.Kind.EXPIRY_LOST
-            && gap.tasks().get(0).kind() == TaskKind.AGGREGATE
-            && expiry.recordAcceptedLoss(job, gap.tasks().get(0));
-    boolean mayInterruptFill = gap.cause() == Diagnosis.Kind.EXPIRY_LOST && expiry.hasLateSink();
-    if (!acceptsLoss && !mayInterruptFill && !mayLackExpiryBackup) {
+    if (!acceptsLoss) {
       throw new Violation(
           RepairOperator.class, "Kafka has every record, but the repair needs " + gap);
     }
@@ -124,9 +117,6 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
           || gap.tasks().contains(owner)
           || !Collections.disjoint(gap.tasks(), router.listCandidates(owner))) {
         expiry.permitLostCount(key.getView());
-        if (mayInterruptFill) {
-          expiry.permitLateSinkOmission(key);
-        }
 
         key.markLostEvents(
             event -> {
