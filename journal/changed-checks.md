@@ -267,3 +267,12 @@ passed unchanged with [a fix that was later undone](bugs/source-and-partial-back
 `BackupScheduleTest.resultTopicFollowsBackupsFromBeforeAndAfterARebuildWithLoss` is weaker. The test was right, but the fix that passed it
 [caused a regression and was narrowed](bugs/restart-rescans-result-topic.md#what-remains). The restore of the exact backup must still correct the topic. The same assertion
 after the lossy backup is now an expected failure, and the second round, which started from that result, is removed. The README lists the bug.
+
+## The horizon in the owner's backup
+
+`AcceptedLossTest.addedSinkGetsASealedWindowWhoseOwnerIsRebuiltBeforeTheFill` now holds the owner's backup back, since the partial tasks' reports no longer delay a horizon.
+It damages the owner directly after a confirmed checkpoint, because a PUT in flight survived the damage. Its assertions are unchanged.
+
+`MarkerScheduleTest.outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow` replaces `ownerWithAnOutdatedCheckpointWaitsForItsHorizon`. An owner with a current backup must now
+answer `expired` without its partial tasks. One whose backup is deleted or outdated must answer `unavailable` and then fail, where it used to adopt their copy of the horizon.
+The rebuilds in `ExpiryScheduleTest` that needed `--accept-loss` now assert an exact restore, or a failed owner and a refused repair.

@@ -73,7 +73,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - After a burst of input that leaves a partition empty, nothing expires until more events arrive, since silence makes no partition idle.
 - An owner that crashes before or during an added sink's fill answers `unavailable` for the windows that it may have expired, and serves no export, until the
   fill ends. `expired_count` can be null during any fill.
-- Without any crash, an added sink's fill [withholds windows that were about to expire](bugs/added-sink-fill-delays-reads-and-rows.md), and that sink's new rows wait for the object store.
+- During its [fill](bugs/added-sink-fill-delays-reads-and-rows.md), an added sink's new rows wait for the object store.
 - Seed 782652 on aa89f3f7 converges only after 77 s, because its sinks [wait for a download](simulation.md#seed-782652) of segments of 256 bytes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.

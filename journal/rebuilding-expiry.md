@@ -73,7 +73,7 @@ checkpoint. That can ask for `--accept-loss` although nothing was lost, but only
 ## The horizon moves into the task's own backup
 
 Everything above describes formats 3 to 6. That design lost `expired_count` with over 4,096 live windows, made every step of a horizon wait
-for two checkpoints of each partial task, and wrote each horizon to the cluster state, which goes to every worker. Once every task kept a
+for two checkpoints of each partial task, and had a replication protocol of its own. Once every task kept a
 [backup](backups.md), the owner's own state could hold the seal and all counts, with no counters by window.
 
 **The rule.** When the sinks have confirmed the last rows of sealed windows, the owner requests a backup of its next checkpoint. The horizon
@@ -85,7 +85,7 @@ checkpoint's `maxHorizonMillis` therefore bounds every horizon that has taken ef
 | Which backup counts? | Decode the written time from any backup, or request one and remember its sequence. | The request. After a result topic has lost rows, an older backup still calls them written, and a copy in flight may replace it with a lower bound. `KEEP_WRITTEN_TIME` in `specs/expiry-backup.pml` shows the window returning. |
 | How often? | The periodic backup alone delays a retention of one second by ten minutes. A backup for every seal can mean one a second. | On request, one at a time and 5 s apart. A successor that refuses reads of possibly expired windows is exempt from the 5 s. |
 | What if checkpoints and backup are both lost? | Adopt the partial tasks' horizons after `--accept-loss`, or stop. | Stop. A partial task may not have learned the last horizon, so a window could return. |
-| How does an owner without any object know that? | `hasCheckpoints` alone would also stop owners that have expired nothing, and upgraded ones that a rebuild restores exactly. | Two reserved values of `CheckpointRecord.horizonMillis`: nothing has expired, and the horizon is in the backup. Each is written once in an owner's life, and the first horizon waits for the second. |
+| How does an owner know that its checkpoints and its backup are lost or outdated? | One flag in the cluster state, written once in an owner's life, or each horizon. | Each horizon, as before. See below. A reserved value of `CheckpointRecord.horizonMillis` says that nothing has expired. |
 
 **Upgrades.** Partial tasks keep the copy that an earlier release gave them until the horizon passes it, and `HorizonRecovery` still restores it.
 Nothing replicates the rebuilt owner's choice any more, so it publishes only once its own backup holds the adopted horizon
@@ -96,6 +96,14 @@ stored still applies to the rebuild that it was given for, and a further rebuild
 In `ExpiryScheduleTest`, an owner that restarts just before its seal has now expired the window within a second, and before it had not.
 The cost in store requests was not measured on real processes.
 
-**What the cluster state no longer detects.** If someone replaces both an owner's checkpoints and its backup with older copies, the recorded
-horizon used to reveal that. Now only a partial task's report does, and the owner may publish until it arrives. If the backup is missing, the
-owner waits for all reports. Such a store has not kept what it acknowledged, which the promises assume.
+**Failed attempt: a flag in place of the recorded horizon.** It saved one write of the cluster state for each step. But if someone replaced both an
+owner's checkpoints and its backup with older copies, as a restore of a versioned bucket's prefixes does, only a partial task's report revealed that, and
+the owner published the expired window until it arrived. Release 0.4.1 had detected this, so no proof of impossibility could hold. The record is back, and
+replaces three special cases in `HorizonRecovery`. Steps are now 5 s apart, so an owner writes no more records than before.
+`MarkerScheduleTest.outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow` has the case.
+
+A successor refuses reads of the windows up to the recorded horizon. An added sink can stop a horizon whose record is still on its way, and the fill then
+keeps the successor from reaching it. So the predecessor's checkpoint says that its horizon is final, and a direct successor trusts that.
+
+**A rule that only the model had.** `HorizonLimit.discardWrittenTime` was not called after a result topic had lost rows, so a backup in flight could
+expire a window whose row was not written again yet. `ExpiredRowLossTest.backupFromBeforeATruncationExpiresNoWindowWhoseRowIsLost` shows it.

@@ -2,25 +2,22 @@
  * An expired window never returns, even if its owner loses its checkpoints and its backup: R13.
  *
  * Before the upgrade, a horizon is copied to the partial task and recorded in the cluster state.
- * After it, the horizon is in the owner's backup, and the cluster state has only a flag. Each task
- * may lose all its objects at any time. An owner without state is rebuilt, and then stops, adopts
+ * After it, the horizon is in the owner's backup and the cluster state. Each task may lose all its
+ * objects, or get older copies, at any time. An owner without state is rebuilt, and then stops, adopts
  * the partial task's copy, or publishes the window.
  *
  * Two properties are asserted. The owner never publishes an expired window. And it stops only if
- * the partial task has no copy, or if a horizon may have taken effect since the upgrade.
+ * it has lost its checkpoints and its backup.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
- * CHECK FAILURE_COUNT=5 NO_FLAG_CHECK NO_WAIT_FOR_FLAG EARLY_FLAG NO_HORIZON_CHECK PUBLISH_WHILE_RESTORING
+ * CHECK FAILURE_COUNT=5 NO_WAIT_FOR_RECORD EARLY_RECORD NO_HORIZON_CHECK PUBLISH_WHILE_RESTORING
  */
 
-#ifndef NO_FLAG_CHECK
-#define NO_FLAG_CHECK 0
+#ifndef NO_WAIT_FOR_RECORD
+#define NO_WAIT_FOR_RECORD 0
 #endif
-#ifndef NO_WAIT_FOR_FLAG
-#define NO_WAIT_FOR_FLAG 0
-#endif
-#ifndef EARLY_FLAG
-#define EARLY_FLAG 0
+#ifndef EARLY_RECORD
+#define EARLY_RECORD 0
 #endif
 #ifndef NO_HORIZON_CHECK
 #define NO_HORIZON_CHECK 0
@@ -32,8 +29,8 @@
 mtype = { LIVE, WRITTEN, UNKNOWN, ADOPTED, STOPPED };
 
 mtype window = LIVE, savedWindow = LIVE;
-bool isUpgraded, hasPartialCopy, isHorizonRecorded, isFlagRequested, isFlagRecorded;
-bool hasBackup, hasHadBackup, hasExpired;
+bool isUpgraded, hasPartialCopy, isHorizonRecorded, isRecordRequested;
+bool hasBackup, hasLostState, hasExpired;
 byte failureCount;
 
 active proctype runJob() {
@@ -51,22 +48,17 @@ end:
 
   :: d_step {
        isUpgraded && (savedWindow == WRITTEN || savedWindow == ADOPTED);
-       hasBackup = true;
-       hasHadBackup = true
+       hasBackup = true
      }
-  :: d_step { isUpgraded && (hasBackup || EARLY_FLAG) -> isFlagRequested = true }
-  :: d_step { isFlagRequested -> isFlagRecorded = true; isHorizonRecorded = false }
-  :: d_step { hasBackup && (isFlagRecorded || NO_WAIT_FOR_FLAG) -> hasExpired = true }
+  :: d_step { isUpgraded && (hasBackup || EARLY_RECORD) -> isRecordRequested = true }
+  :: d_step { isRecordRequested -> isHorizonRecorded = true }
+  :: d_step { hasBackup && (isHorizonRecorded || NO_WAIT_FOR_RECORD) -> hasExpired = true }
   :: d_step { window == ADOPTED && PUBLISH_WHILE_RESTORING -> hasExpired = true }
   :: d_step {
        window == UNKNOWN;
-       if
-       :: isFlagRecorded && !NO_FLAG_CHECK -> window = STOPPED
-       :: else ->
-            window = (hasPartialCopy -> ADOPTED
-                                     : (isHorizonRecorded && !NO_HORIZON_CHECK -> STOPPED : LIVE))
-       fi;
-       assert(window != STOPPED || !hasPartialCopy || hasHadBackup)
+       window = (hasPartialCopy -> ADOPTED
+                                : (isHorizonRecorded && !NO_HORIZON_CHECK -> STOPPED : LIVE));
+       assert(window != STOPPED || hasLostState)
      }
   :: atomic {
        isUpgraded && failureCount < FAILURE_COUNT;
@@ -74,10 +66,11 @@ end:
        if
        :: true
        :: hasPartialCopy = false
-       :: savedWindow = UNKNOWN; hasBackup = false
+       :: savedWindow = UNKNOWN; hasBackup = false; hasLostState = true
        fi;
-       window = savedWindow;
-       isFlagRequested = false
+       /* A checkpoint that precedes the recorded horizon is outdated. */
+       window = (savedWindow == LIVE && isHorizonRecorded -> UNKNOWN : savedWindow);
+       isRecordRequested = false
      }
   od
 }

@@ -11,7 +11,7 @@ In four, a window was `unavailable` for over 2 s after such an update, although 
 - The update restarts the owner. A restarted owner withholds the windows that its predecessor may have expired, and the fill keeps its horizon from passing them.
   In the schedule, that affects a window if the sink is added within about 1.5 s before its expiry.
 
-**Fix.** None was attempted. The waits belong to R10 and R13.
+**Fix.** The handover's checkpoint now says that [the horizon is final](../rebuilding-expiry.md#the-horizon-moves-into-the-tasks-own-backup), so the successor withholds no window. The first wait belongs to R10, and remains.
 
-**Test.** In `AddedSinkScheduleTest`, `addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint` and `expiringWindowStaysReadableDuringTheFill` are expected to fail.
-The first passes without its fault.
+**Test.** In `AddedSinkScheduleTest`, `expiringWindowStaysReadableDuringTheFill` passes. `addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint` is expected to fail,
+and passes without its fault.

@@ -355,10 +355,12 @@ class AcceptedLossTest {
     job.simulation.getCheckers().recordLateSink(0);
     assertThat(job.readKey(job.getLoop(job.owner), windowKey).isExpired()).isFalse();
 
-    // A checkpoint that is still being written would survive the damage.
-    job.simulation.runFor(5 * SECOND);
+    // A checkpoint whose PUT is in flight would survive the damage.
+    var puts = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.runUntilCheckpoint(job.owner);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ false);
     job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
+    puts.dropItems();
     reports.dropItems();
     backups.dropItems();
     rows.dropItems();

@@ -141,11 +141,6 @@ class DeletionAtUpgradeTest {
                   hasExpiryBackups ? backup : null);
     }
     deleteBackups();
-    editStoredRecords(
-        record ->
-            record.isHorizonInBackup()
-                ? CheckpointRecord.ofExpiry(true, expiry.horizonMillis())
-                : record);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ true);
     for (int partition = 0; partition < 2; partition++) {
       job.simulation.getProducer().produceEvent(partition, List.of(job.key), false, OLD_MILLIS);

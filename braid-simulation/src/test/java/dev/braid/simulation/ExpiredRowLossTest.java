@@ -175,6 +175,33 @@ class ExpiredRowLossTest {
     job.assertConverges();
   }
 
+  @Test
+  void backupFromBeforeATruncationExpiresNoWindowWhoseRowIsLost() {
+    String backupPrefix = job.simulation.getTopology().getBackupPrefix(job.owner);
+    writeWindow(0);
+    var backups =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(request -> request.target().startsWith(backupPrefix));
+    writeWindow(10);
+    job.runUntilHeld(backups);
+    var writes = job.holdKafkaRequests(job.sink, "produce");
+    truncateAt(0);
+    job.runUntilHeld(writes);
+
+    backups.releaseItems();
+    job.simulation.runFor(10 * SECOND);
+
+    KeyHistory key = job.simulation.getProducer().getWindowKey(job.key, START_MILLIS);
+    assertThat(job.readKey(job.getLoop(job.owner), key).isExpired()).isFalse();
+    writes.releaseItems();
+    expireWindow(0);
+    job.assertConverges();
+    assertThat(listLosses()).isEmpty();
+  }
+
   /** Only the partial tasks know the horizon, and they report it after the sink's status. */
   @Test
   void successorFindsTheLossBeforeItAdoptsItsPredecessorsHorizon() {

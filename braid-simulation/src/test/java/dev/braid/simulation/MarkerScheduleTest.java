@@ -22,6 +22,7 @@ import dev.braid.simulation.workload.WindowShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -289,23 +290,36 @@ class MarkerScheduleTest {
     job.assertConverges();
   }
 
+  private enum BackupState {
+    CURRENT,
+    DELETED,
+    OUTDATED
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow(boolean hasBackup) {
-    createJobWithRetention();
+  @EnumSource
+  void outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow(BackupState backupState) {
+    boolean hasBackup = backupState == BackupState.CURRENT;
+    createJobWithRetention(options -> options.backupIntervalNanos = 2 * SECOND);
     produceEvents(0, job.key, 1);
     job.simulation.runFor(5 * SECOND);
     Map<String, byte[]> outdatedObjects = job.copyObjects(job.owner);
+    var bucket = job.simulation.getBucket();
+    String backupPrefix = job.simulation.getTopology().getBackupPrefix(job.owner);
+    if (backupState == BackupState.OUTDATED) {
+      assertThat(bucket.listObjects(backupPrefix)).isNotEmpty();
+      for (var object : bucket.listObjects(backupPrefix)) {
+        outdatedObjects.put(
+            object.name(), bucket.findObject(object.name()).orElseThrow().content());
+      }
+    }
     expireWindow();
 
     holdPartialTasks();
     job.faults.restartTask(job.owner, 2 * SECOND);
     job.simulation.runFor(SECOND);
-    var bucket = job.simulation.getBucket();
     if (!hasBackup) {
-      bucket
-          .listObjects(job.simulation.getTopology().getBackupPrefix(job.owner))
-          .forEach(object -> bucket.deleteObject(object.name()));
+      bucket.listObjects(backupPrefix).forEach(object -> bucket.deleteObject(object.name()));
     }
     Damage.loseState(job.simulation, job.owner, true);
     outdatedObjects.forEach(bucket::putObject);
@@ -349,12 +363,17 @@ class MarkerScheduleTest {
   }
 
   private void createJobWithRetention() {
+    createJobWithRetention(options -> {});
+  }
+
+  private void createJobWithRetention(Consumer<ScriptedJob.Options> customizer) {
     hasWindows = true;
     job =
         new ScriptedJob(
             options -> {
               options.window = new WindowShape(MINUTE_MILLIS, 1, MINUTE_MILLIS);
               options.windowStartMillis = WINDOW_MILLIS;
+              customizer.accept(options);
             });
   }
 

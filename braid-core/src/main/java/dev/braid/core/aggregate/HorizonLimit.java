@@ -1,5 +1,6 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskBackup;
@@ -8,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits an owner's horizon to the written time in the task's backup (R13), and requests the
  * backups that raise that limit. No successor restores a checkpoint before the backup, so each one
- * has the seal, the last rows and the counts of all windows that may have expired.
+ * has the seal, the last rows and the counts of all windows that may have expired. The cluster
+ * state records the limit before it applies, so a successor detects a backup that is lost or
+ * outdated.
  */
 final class HorizonLimit {
   /** A backup of checkpoint {@code sequence} or a later one holds {@code writtenMillis}. */
@@ -48,17 +51,13 @@ final class HorizonLimit {
     backedUpMillis = Horizon.NO_TIME;
   }
 
-  /** Returns whether the cluster state has to record that the horizon is in the backup. */
-  boolean needsRecord() {
-    return backedUpMillis != Horizon.NO_TIME;
-  }
-
-  /** Returns whether a successor without any checkpoint or backup would stop. */
-  boolean isRecorded() {
-    return context.getPlacement().getCheckpointRecord(context.getId()).isHorizonInBackup();
+  /** Returns the time that the cluster state has to record, or {@link Horizon#NO_TIME}. */
+  long getBackedUpMillis() {
+    return backedUpMillis;
   }
 
   long getMillis() {
-    return isRecorded() ? backedUpMillis : Horizon.NO_TIME;
+    CheckpointRecord record = context.getPlacement().getCheckpointRecord(context.getId());
+    return Math.min(backedUpMillis, record.getRecordedHorizonMillis());
   }
 }

@@ -17,10 +17,10 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Checks that an owner's restored seal covers every horizon that has taken effect (R13), where no
- * backup of the task guarantees that. Earlier releases stored each horizon in the cluster state and
- * as an {@link ExpiryBackup} in the partial tasks. A rebuilt owner adopts such a horizon, unless a
- * later one may have taken effect. See journal/rebuilding-expiry.md.
+ * Checks that an owner's restored seal covers every horizon that has taken effect (R13), which
+ * fails only if its backup is lost or outdated too. Earlier releases stored each horizon as an
+ * {@link ExpiryBackup} in the partial tasks. The owner adopts such a horizon, unless a later one
+ * may have taken effect, and otherwise stops. See journal/rebuilding-expiry.md.
  */
 final class HorizonRecovery {
   /** An owner with neither a backup nor a recorded horizon waits this long for a report (P3). */
@@ -59,15 +59,7 @@ final class HorizonRecovery {
     CheckpointRecord record = getRecord();
     boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     boolean hasBackup = store.getBackup().getCheckpoint().isPresent();
-    if (record.isHorizonInBackup()) {
-      if (!hasCheckpoint) {
-        throw createFailure("its checkpoints and its backup, which held its horizon, are lost");
-      }
-      isRestoring = false;
-      needsAllReports = !hasBackup;
-      return;
-    }
-    isRestoring |= record.getLegacyHorizonMillis() > sealedMillis;
+    isRestoring |= record.getRecordedHorizonMillis() > sealedMillis;
     if (hasCheckpoint && !hasBackup && record.horizonMillis() == Horizon.NO_TIME) {
       // Cluster states before format version 5 recorded no horizons.
       needsAllReports = context.getTopology().repairs().permitsRewind(context.getId());
@@ -106,17 +98,11 @@ final class HorizonRecovery {
   long handleReport(int candidate, ExpiryReport report, long sealedMillis) {
     boolean isFirstResult = !hasAllReports();
     reportsByCandidate.put(candidate, report);
-    if (getRecord().isHorizonInBackup()) {
-      if (report.horizonMillis() > sealedMillis) {
-        throw createFailure("its checkpoint precedes a horizon that has taken effect");
-      }
-      return report.horizonMillis();
-    }
     ExpiryBackup backup = Objects.requireNonNullElse(report.backup(), ExpiryBackup.INITIAL);
     isRestoring |=
         Math.max(report.horizonMillis(), backup.version().horizonMillis()) > sealedMillis;
     if (!hasAllReports()) {
-      return Horizon.NO_TIME;
+      return isRestoring ? Horizon.NO_TIME : report.horizonMillis();
     }
     long horizonMillis = restoreHorizon(sealedMillis, isFirstResult);
     isRestoring &= Math.max(horizonMillis, sealedMillis) != Horizon.NO_TIME;
@@ -135,14 +121,14 @@ final class HorizonRecovery {
             .filter(Objects::nonNull)
             .reduce((first, second) -> second.version().isAfter(first.version()) ? second : first);
     long backupMillis = newest.orElse(ExpiryBackup.INITIAL).version().horizonMillis();
-    long effectiveMillis = Math.max(appliedMillis, getRecord().getLegacyHorizonMillis());
+    long effectiveMillis = Math.max(appliedMillis, getRecord().getRecordedHorizonMillis());
     boolean isHorizonLost =
         isRestoring
             && isFirstResult
             && newest.isEmpty()
             && getRecord().horizonMillis() == Horizon.NO_TIME;
     if (effectiveMillis > Math.max(sealedMillis, backupMillis) || isHorizonLost) {
-      checkLossWasAccepted("none of its partial tasks has a copy of its horizon");
+      checkLossWasAccepted("its checkpoints and its backup are lost or precede its horizon");
       if (effectiveMillis > sealedMillis) {
         expiredCount.restartCount();
       }

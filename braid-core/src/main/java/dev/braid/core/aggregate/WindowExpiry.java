@@ -96,6 +96,9 @@ final class WindowExpiry {
   private final long restoredSealedMillis;
   private final boolean hasRestoredResultState;
 
+  /** Whether an added sink had stopped the direct predecessor's horizon at the restored value. */
+  private final boolean wasHorizonFinal;
+
   /** No earlier epoch has had a higher horizon. */
   private long restoredMaxHorizonMillis;
 
@@ -148,6 +151,9 @@ final class WindowExpiry {
     recovery =
         new HorizonRecovery(context, store, expiredCount, lossDetector, stored.isRestoring());
     restoredSealedMillis = sealedMillis;
+    wasHorizonFinal =
+        stored.isHorizonFinal()
+            && store.getRestoredCheckpoint().orElseThrow().isLastBefore(context.getEpoch());
     restoredMaxHorizonMillis = stored.maxHorizonMillis();
     writeTimes = new RowWriteTimes(owner::getCompleteThroughMillis, stored.writeTimes());
     // An earlier release has stored no times, but the counts name the last window.
@@ -172,10 +178,13 @@ final class WindowExpiry {
     hasDurableCheckpoints = restoredSealedMillis != Horizon.NO_TIME;
     isStarted = true;
     recovery.start(restoredSealedMillis);
-    long recordedMillis =
-        context.getPlacement().getCheckpointRecord(context.getId()).getLegacyHorizonMillis();
-    restoredMaxHorizonMillis =
-        Math.max(restoredMaxHorizonMillis, Math.min(restoredSealedMillis, recordedMillis));
+    // An outdated checkpoint does not bound the horizons that followed it.
+    if (!wasHorizonFinal) {
+      long recordedMillis =
+          context.getPlacement().getCheckpointRecord(context.getId()).getRecordedHorizonMillis();
+      restoredMaxHorizonMillis =
+          Math.max(restoredMaxHorizonMillis, Math.min(restoredSealedMillis, recordedMillis));
+    }
   }
 
   /**
@@ -233,8 +242,8 @@ final class WindowExpiry {
   }
 
   CheckpointRecord describeCheckpoints() {
-    if (horizonLimit.needsRecord()) {
-      return CheckpointRecord.HORIZON_IN_BACKUP;
+    if (horizonLimit.getBackedUpMillis() != Horizon.NO_TIME) {
+      return CheckpointRecord.ofExpiry(true, horizonLimit.getBackedUpMillis());
     }
     CheckpointRecord record = CheckpointRecord.ofExpiry(hasDurableCheckpoints, Horizon.NO_TIME);
     return isStarted && restoredSealedMillis == Horizon.NO_TIME && permitsPublishing()
@@ -286,6 +295,7 @@ final class WindowExpiry {
   /** Learns that the partitions of {@code sinkTask} have lost the rows after {@code retained}. */
   void handleLostRows(TaskId sinkTask, ResultPosition retained) {
     writtenMillis = Horizon.NO_TIME;
+    horizonLimit.discardWrittenTime();
     // The partial tasks may report a predecessor's horizon before the rows are written again.
     lossDetector.handleTruncation(sinkTask, retained, getMaxHorizonMillis());
   }
@@ -380,6 +390,7 @@ final class WindowExpiry {
         sealedMillis,
         horizonMillis,
         maxHorizonMillis,
+        owner.lacksSinkOutput(),
         recovery.isRestoring(),
         expiredCount.captureState(),
         lossDetector.captureState(),
@@ -489,7 +500,7 @@ final class WindowExpiry {
       announcedMillis = Math.max(announcedMillis, millis);
       expiredCount.expireWindows(new Horizon(windowEnd, millis));
       writeTimes.expireWindows(millis);
-      if (horizonLimit.isRecorded()) {
+      if (horizonLimit.getMillis() >= millis) {
         expiredCount.discardIncludedCounts();
       }
     }

@@ -14,8 +14,8 @@ import dev.braid.state.Horizon;
  *     resumed from a backup.
  * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
  *     that concern the task.
- * @param horizonMillis the last horizon that an earlier release has recorded for the owner, or that
- *     of {@link #NO_EXPIRED_WINDOWS} or {@link #HORIZON_IN_BACKUP} (R13)
+ * @param horizonMillis no horizon of the owner passes this time, and its backup has held the seal
+ *     of this time (R13)
  * @param releasedEmitLimit the source may have passed every stored emit limit up to this offset
  *     (R7)
  */
@@ -27,9 +27,6 @@ public record CheckpointRecord(
 
   /** No window of the owner has expired. {@link #NONE} leaves that open for an upgraded job. */
   public static final CheckpointRecord NO_EXPIRED_WINDOWS = ofExpiry(false, Horizon.NO_TIME + 1);
-
-  /** Its time exceeds every horizon, so {@link #mergeRecord} never replaces it. */
-  public static final CheckpointRecord HORIZON_IN_BACKUP = ofExpiry(true, Long.MAX_VALUE / 4);
 
   public static CheckpointRecord ofExpiry(boolean hasCheckpoints, long horizonMillis) {
     return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, 0);
@@ -66,16 +63,9 @@ public record CheckpointRecord(
     writer.writeVarLong(releasedEmitLimit);
   }
 
-  /** Returns whether windows may have expired that only the owner's own saved state knows of. */
-  public boolean isHorizonInBackup() {
-    return horizonMillis == HORIZON_IN_BACKUP.horizonMillis;
-  }
-
-  /** Returns the horizon that an earlier release has recorded, or {@link Horizon#NO_TIME}. */
-  public long getLegacyHorizonMillis() {
-    return isHorizonInBackup() || horizonMillis == NO_EXPIRED_WINDOWS.horizonMillis
-        ? Horizon.NO_TIME
-        : horizonMillis;
+  /** Returns the recorded horizon, or {@link Horizon#NO_TIME} if there is none. */
+  public long getRecordedHorizonMillis() {
+    return horizonMillis == NO_EXPIRED_WINDOWS.horizonMillis ? Horizon.NO_TIME : horizonMillis;
   }
 
   /** Returns the higher value of each component. */

@@ -167,6 +167,7 @@ final class LegacyMetadataReader {
         sealedMillis,
         horizonMillis,
         maxHorizonMillis,
+        /* isHorizonFinal= */ false,
         isRestoring,
         counts,
         resultState,

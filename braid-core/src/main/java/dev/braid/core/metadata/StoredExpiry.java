@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedMillis these windows take no more events
  * @param horizonMillis these windows have expired
  * @param maxHorizonMillis no horizon passes this time while the checkpoint is retained
+ * @param isHorizonFinal whether the epoch raises its horizon no further, because a sink was added
  * @param isRestoring whether a rebuilt owner has yet to learn its horizon from its partial tasks
  * @param resultState null if the release that wrote the checkpoint did not record it
  */
@@ -21,6 +22,7 @@ public record StoredExpiry(
     long sealedMillis,
     long horizonMillis,
     long maxHorizonMillis,
+    boolean isHorizonFinal,
     boolean isRestoring,
     StoredExpiredCounts counts,
     @Nullable StoredResultState resultState,
@@ -45,6 +47,7 @@ public record StoredExpiry(
         Horizon.NO_TIME,
         Horizon.NO_TIME,
         Horizon.NO_TIME,
+        /* isHorizonFinal= */ false,
         /* isRestoring= */ false,
         StoredExpiredCounts.ofTotals(0, new long[fanOut], 0),
         StoredResultState.EMPTY,
@@ -58,6 +61,7 @@ public record StoredExpiry(
         reader.readSignedVarLong(),
         reader.readSignedVarLong(),
         reader.readBoolean(),
+        reader.readBoolean(),
         StoredExpiredCounts.readFrom(reader),
         reader.readBoolean() ? StoredResultState.readFrom(reader) : null,
         WriteTimes.readFrom(reader));
@@ -68,6 +72,7 @@ public record StoredExpiry(
     writer.writeSignedVarLong(sealedMillis);
     writer.writeSignedVarLong(horizonMillis);
     writer.writeSignedVarLong(maxHorizonMillis);
+    writer.writeBoolean(isHorizonFinal);
     writer.writeBoolean(isRestoring);
     counts.writeTo(writer);
     writer.writeBoolean(resultState != null);

@@ -127,6 +127,7 @@ class MetadataCodecTest {
             10,
             11,
             12,
+            false,
             true,
             new StoredExpiredCounts(
                 13, new long[] {14}, 15, createCounts(16), createCounts(17), 18),
