@@ -276,3 +276,5 @@ It damages the owner directly after a confirmed checkpoint, because a PUT in fli
 `MarkerScheduleTest.outdatedCheckpointOfAnOwnerReturnsNoExpiredWindow` replaces `ownerWithAnOutdatedCheckpointWaitsForItsHorizon`. An owner with a current backup must now
 answer `expired` without its partial tasks. One whose backup is deleted or outdated must answer `unavailable` and then fail, where it used to adopt their copy of the horizon.
 The rebuilds in `ExpiryScheduleTest` that needed `--accept-loss` now assert an exact restore, or a failed owner and a refused repair.
+
+`SeedRunTest` expected the third overlap seed to fail with a known delay of a planned move. Its schedule has shifted, so it is among the seeds that must pass again. `PlannedMoveTest` keeps the expected failure.
