@@ -136,6 +136,7 @@ public final class BaseMetadata {
         expiry.sealedMillis(),
         expiry.horizonMillis(),
         expiry.horizonMillis(),
+        /* isHorizonFinal= */ false,
         /* isRestoring= */ false,
         expiry.counts(),
         StoredResultState.EMPTY,
