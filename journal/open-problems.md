@@ -34,7 +34,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   source, or whether the source still serves replays.
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
-- A take-over [keeps the rows](bugs/take-over-keeps-lowered-rows.md) that the previous holder has lowered under an earlier release.
 - A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
@@ -90,7 +89,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
 - A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.
 - No test confirms the fix for an owner that [crashes together with an unreadable partial task](bugs/owner-crash-after-reset-loses-events.md).
-- No test confirms that a source stops after a [second unclean election](bugs/second-unclean-election-counts-twice.md) that follows an earlier release's gap.
 - A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
 - A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops a task that has no backup yet.
 
@@ -259,6 +257,6 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - Schedules that end in `RepairOutcomes.assertRefused` accept any refusal and any failed task. They check no cause, and do not continue with a new job.
 - Random truncations always remove a checkpointed record or nothing, and `RepairOutcomes.runUntilSinkFindsLoss` drops read replies. Both hide the [lower reads after a loss without evidence](bugs/input-truncation-lowers-versions.md).
 - The two former expected failures of `TopicChangeTest` now permit unclean elections. No test has their schedules on a default topic, where they would still fail.
-- `CorruptionTest.aCorruptRunThatBothCheckpointsReferenceLosesNoRow` requests a backup first, and `LeaderEpochHistoryTest` calls `requireEpoch` itself.
+- `CorruptionTest.aCorruptRunThatBothCheckpointsReferenceLosesNoRow` requests a backup first.
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.

@@ -55,6 +55,8 @@ reads nothing but the new job's own bases.
   send that row to a sink.
 - Metadata before version 7 does not state an owner's number of sink edges, and the new topics may have
   other partition counts. The origin therefore stores the sizes of the original's sinks.
+- A record can become unreadable after its source has read it, so that only a replay fails. The cluster state held only the findings of sources and sinks,
+  and the new job failed at the same record. It now holds those of aggregate and partial tasks too, which also names an owner's lower slot as a loss.
 - Kafka is asked after the copy, not at the submission, because its retention moves on meanwhile.
 
 ## What is given up

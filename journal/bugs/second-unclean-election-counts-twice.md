@@ -28,10 +28,12 @@ the same for the epoch of the record before it.
 **Cost:** With an unknown offset, the second repair resumes at the partition's end. It so omits the records since the second election, and names that range.
 
 **What remains:** An earlier release's gap does not name the lost epoch if its cause is `diverged`, or if the loss began with a leader's first record.
-Nothing that was stored tells those records from their replacements. `LeaderEpochHistoryTest` has the expected failure.
+Nothing that was stored tells those records from their replacements.
 
 So no exact fix is possible. The records that the second election exposes can be those that the job counted before the gap, or those of
 another replica that it never read. The earlier release stored the same gap in both cases, and later checkpoints keep neither the lost
 epochs nor the offsets of a row's events. Reading the records doubles them in one case, and skipping them loses them in the other.
 
 **Later:** [Skips](../skips.md) replaced the gaps that lowered rows. A batch with a lower leader epoch than the one before it now stops the source, also after a gap of an earlier release.
+The proof above rules out only an exact continuation. Stopping and naming the range is safe in both histories.
+`GapAtUpgradeTest.recordsThatASecondUncleanElectionRestoresAreNotCountedAgain` has 18 schedules, of which 6 count twice without the check at a source's start.

@@ -11,11 +11,21 @@ This cluster has no gap, so the [fix for backups](backup-after-lossy-rebuild-ski
 **A fix that was undone:** In d91823de, `--take-over` raised the sink tasks' rebuild counts, so that they compared all rows with their topics. The script passed.
 But the fix caused three regressions: [versions could fall without a failure](take-over-hides-input-loss.md), a job with an old gap
 [read its topic once for each owner](take-over-scans-topic-per-owner.md), and each take-over was [logged as a loss](take-over-logs-a-loss.md).
-It also had to skip views with a retention, since `WindowOffsets.truncateAt` discards the entries of earlier generations. The bug is open.
+It also had to skip views with a retention, since `WindowOffsets.truncateAt` discards the entries of earlier generations.
 
 **Rejected by reasoning:** Owners could send all rows whenever a claim gets required offsets. But each replacement of most coordinators would then scan
 all result topics, and the offsets are removed before the owners' marks are durable.
 
-**Test:** The script is expected to fail. `reproductions/operator/take-over-repeats-no-rows` checks that ordinary take-overs repeat and lower no row.
+**Test:** `reproductions/operator/take-over-repeats-no-rows` checks that ordinary take-overs repeat and lower no row.
 
-**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. No holder writes lower rows or tombstones any more. Rows that a copy lowered under an earlier release stay until their next event.
+**Later:** [Skips](../skips.md) replaced the gaps that lowered rows. No holder writes lower rows or tombstones any more.
+
+## The fix
+
+A take-over stores each partition's end offset (`ResultTopic.takeoverOffsets`). A sink asks an owner for all its rows if that owner's confirmed position
+precedes those offsets, as after a lost tail. The owner checkpoints the new position together with its unconfirmed rows, so a crash cannot lose the comparison.
+The sinks keep their generation. So the offsets of expired windows stay valid, no loss is logged, and nothing is compared if the other cluster wrote nothing.
+
+**Test:** `StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`, on a topic that release 0.4.1 has lowered.
+
+**Cost:** Each sink reads its whole partitions once after such a take-over.

@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.fault.Damage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gaps of an earlier release still apply, but excuse no lower version. */
@@ -116,6 +121,79 @@ class GapAtUpgradeTest {
     RepairOutcomes.assertRefused(job);
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(getLastResultVersion()).isEqualTo(5);
+  }
+
+  /** The gap does not name the leader epoch of the lost records, which the first leader has. */
+  @ParameterizedTest
+  @MethodSource("listSecondElections")
+  void recordsThatASecondUncleanElectionRestoresAreNotCountedAgain(
+      Diagnosis.Kind cause, int replacementCount, Continuation continuation) {
+    job.produceColdEvents(0, 3);
+    int earlierEpoch = job.getInputLog().getLeaderEpoch();
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(5);
+    job.simulation.runFor(5 * SECOND);
+    Runnable electFirstLeader = job.getInputLog().detachReplica();
+    Damage.truncatePartition(job.simulation, 0, 3);
+    job.simulation.runFor(5 * SECOND);
+    boolean isOffsetKnown = cause == Diagnosis.Kind.TRUNCATED;
+    long toOffset = JobOffsets.fromKafkaOffset(1, 3);
+    storeGaps(
+        List.of(
+            new AcceptedGap(
+                SOURCE,
+                List.of(),
+                isOffsetKnown ? 3 : 0,
+                toOffset,
+                toOffset,
+                cause,
+                1,
+                isOffsetKnown ? Integer.valueOf(earlierEpoch) : null,
+                isOffsetKnown ? null : Integer.valueOf(job.getInputLog().getLeaderEpoch()),
+                null,
+                null)),
+        Map.of());
+    job.simulation.runFor(2 * SECOND);
+    job.produceColdEvents(0, replacementCount);
+    job.simulation.runFor(5 * SECOND);
+    if (continuation == Continuation.SOURCE_RESTARTS) {
+      job.faults.restartTask(SOURCE, 2 * SECOND);
+      job.simulation.runFor(SECOND);
+    } else if (continuation == Continuation.NEW_JOB) {
+      JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    }
+
+    electFirstLeader.run();
+    ScriptedJob next = job;
+    if (continuation == Continuation.NEW_JOB) {
+      next = JobSuccession.startAcceptingAnyLoss(job);
+      next.simulation.getCheckers().getTaskFailure().expectRepairs();
+    }
+    // The append ends the source's long poll.
+    next.produceColdEvents(0, 1);
+    next = RepairOutcomes.repairOrStartNewJob(next);
+    next.produceKeyEvents(1);
+    next.assertConverges();
+
+    assertThat(next.readKey(next.getLoop(next.owner)).row().version()).isEqualTo(6);
+  }
+
+  private enum Continuation {
+    SOURCE_RUNS,
+    SOURCE_RESTARTS,
+    NEW_JOB
+  }
+
+  private static List<Arguments> listSecondElections() {
+    List<Arguments> cases = new ArrayList<>();
+    for (Diagnosis.Kind cause : List.of(Diagnosis.Kind.TRUNCATED, Diagnosis.Kind.DIVERGED)) {
+      for (int replacementCount : List.of(0, 2, 9)) {
+        for (Continuation continuation : Continuation.values()) {
+          cases.add(Arguments.of(cause, replacementCount, continuation));
+        }
+      }
+    }
+    return cases;
   }
 
   private void restartAllTasks() {

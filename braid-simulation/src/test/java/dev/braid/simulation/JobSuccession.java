@@ -67,6 +67,15 @@ final class JobSuccession {
     return succession.successor;
   }
 
+  /** Cancels {@code original}, and returns its successor, whose losses are accepted in advance. */
+  static ScriptedJob startAcceptingAnyLoss(ScriptedJob original) {
+    cancelJob(original, CancelMode.FORCE);
+    JobSuccession succession = new JobSuccession(original, true, List.of());
+    succession.submitJob();
+    succession.runUntilPlanned();
+    return succession.successor;
+  }
+
   static ScriptedJob startWithLoss(ScriptedJob original) {
     return startWithLoss(original, List.of());
   }

@@ -24,6 +24,11 @@ final class RepairOutcomes {
         .anyMatch(task -> job.getState(task) == TaskState.FAILED);
   }
 
+  /** Returns {@code job} once it is repaired, or its successor if the repair is refused. */
+  static ScriptedJob repairOrStartNewJob(ScriptedJob job) {
+    return tryRepair(job) ? job : JobSuccession.startWithLoss(job);
+  }
+
   /**
    * Runs without reads until the sink has found a loss that no task remembers. Before that, an
    * owner whose own changed rows show no loss has no evidence of it, and answers reads.

@@ -270,6 +270,27 @@ class TruncationScheduleTest {
     assertSinkStaysStopped();
   }
 
+  /**
+   * The owner's checkpoints have offsets of the first topic, so the scan starts below the second.
+   */
+  @Test
+  void sinkOfAReplacedTopicFindsALowerVersionInItsFirstRecords() {
+    job.produceColdEvents(1, 1);
+    job.simulation.runFor(2 * SECOND);
+    job.restartTasks(job.sink);
+    job.simulation.runFor(2 * SECOND);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    Damage.RECREATE_RESULT_TOPICS.inject(job.simulation, job.simulation.getContext().random());
+    job.produceColdEvents(1, 20);
+    repairOnce(job.sink);
+
+    losePublishedEvents();
+    puts.dropItems();
+    RepairOutcomes.runUntilSinkFindsLoss(job);
+
+    assertSinkStaysStopped();
+  }
+
   @Test
   void noReadReturnsALowerVersionThanTheResultTopicHas() {
     losePublishedEvents();

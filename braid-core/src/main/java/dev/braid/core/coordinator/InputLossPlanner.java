@@ -7,7 +7,7 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 
-/** Stores each reported {@link InputLoss}, and removes it once its source has the records again. */
+/** Stores each reported {@link InputLoss}, and removes it once its task has the records again. */
 final class InputLossPlanner {
   private InputLossPlanner() {}
 
@@ -16,7 +16,7 @@ final class InputLossPlanner {
     for (JobState job : state.getJobs()) {
       for (InputLoss loss : job.listInputLosses()) {
         TaskReport report = reports.findReport(job.getPlacement(loss.task()));
-        if (loss.task().kind() == TaskKind.SOURCE
+        if (loss.task().kind() != TaskKind.SINK
             && report != null
             && report.epoch() > loss.epoch()
             && report.state().isPublishing()) {

@@ -101,6 +101,10 @@ public final class RowReceiver implements Subscriptions.Receiver {
     retainedPositions.put(edge, retainedPosition);
   }
 
+  public boolean isSubscribedToAllRows(int edge) {
+    return retainedPositions.containsKey(edge);
+  }
+
   /** Sends and accepts nothing until the next {@link #subscribeAll}. */
   public void suspend() {
     isOpen = false;

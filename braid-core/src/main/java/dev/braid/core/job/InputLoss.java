@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 
 /**
  * A task's finding that input is lost or unreadable. The cluster state holds it until a repair
- * skips that input or the source can read it again, because a later epoch may find neither the
- * evidence nor the source's head.
+ * skips that input or the task can read it again, because a later epoch may find neither the
+ * evidence nor the source's head. A job that starts from this one's state needs it too.
  *
  * @param epoch the epoch of {@code task} that has failed with {@code cause}
  */
@@ -15,8 +15,10 @@ public record InputLoss(TaskId task, int epoch, String cause, Diagnosis diagnosi
   /** Returns whether a failure of {@code task} with {@code diagnosis} reports such a loss. */
   public static boolean isInputLoss(TaskId task, Diagnosis diagnosis) {
     return switch (diagnosis.kind()) {
-      case TRUNCATED, DIVERGED -> task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
-      case DELETED, UNREADABLE, TOPIC_CHANGED -> task.kind() == TaskKind.SOURCE;
+      case DIVERGED -> true;
+      case TRUNCATED -> task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
+      case UNREADABLE -> task.kind() != TaskKind.SINK;
+      case DELETED, TOPIC_CHANGED -> task.kind() == TaskKind.SOURCE;
       default -> false;
     };
   }

@@ -55,7 +55,12 @@ public record JobOrigin(
    * components.
    */
   public record Finding(
-      TaskId task, Diagnosis.Kind kind, long fromOffset, long toOffset, LogPosition lastRead) {
+      TaskId task,
+      Diagnosis.Kind kind,
+      int partition,
+      long fromOffset,
+      long toOffset,
+      LogPosition lastRead) {
 
     public static Finding of(InputLoss loss) {
       return of(loss.task(), loss.diagnosis());
@@ -65,6 +70,7 @@ public record JobOrigin(
       return new Finding(
           task,
           diagnosis.kind(),
+          task.kind() == TaskKind.SOURCE ? task.index() : diagnosis.partition(),
           diagnosis.fromOffset(),
           diagnosis.toOffset(),
           diagnosis.lastRead());

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param prematureDeletionOffsets for each partition, the {@link JobOffsets job offset} at which
  *     the first generation starts after Kafka last deleted rows of unexpired windows ahead of the
  *     topic's retention, or 0. It is empty before the first such deletion.
+ * @param takeoverOffsets each partition's end, as a job offset, when this cluster last took the
+ *     topic from another one, which may have written other rows. It is empty before a takeover.
  */
 public record ResultTopic(
     String topicId,
@@ -37,10 +39,12 @@ public record ResultTopic(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterId,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transactionalIdSuffix,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Long> prematureDeletionOffsets) {
+        List<Long> prematureDeletionOffsets,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> takeoverOffsets) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null, List.of(), null, null, List.of());
+    this(topicId, startOffsets, taskCount, null, List.of(), null, null, List.of(), List.of());
   }
 
   public ResultTopic withOwnerStorage(String storage) {
@@ -52,7 +56,8 @@ public record ResultTopic(
         rewrittenOffsets,
         clusterId,
         transactionalIdSuffix,
-        prematureDeletionOffsets);
+        prematureDeletionOffsets,
+        takeoverOffsets);
   }
 
   public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
@@ -64,7 +69,8 @@ public record ResultTopic(
         logStartOffsets,
         clusterId,
         transactionalIdSuffix,
-        prematureDeletionOffsets);
+        prematureDeletionOffsets,
+        takeoverOffsets);
   }
 
   public ResultTopic withClusterId(@Nullable String id) {
@@ -76,7 +82,8 @@ public record ResultTopic(
         rewrittenOffsets,
         id,
         transactionalIdSuffix,
-        prematureDeletionOffsets);
+        prematureDeletionOffsets,
+        takeoverOffsets);
   }
 
   public ResultTopic withTransactionalIdSuffix(@Nullable String suffix) {
@@ -88,7 +95,8 @@ public record ResultTopic(
         rewrittenOffsets,
         clusterId,
         suffix,
-        prematureDeletionOffsets);
+        prematureDeletionOffsets,
+        takeoverOffsets);
   }
 
   /**
@@ -109,7 +117,31 @@ public record ResultTopic(
         rewrittenOffsets,
         clusterId,
         transactionalIdSuffix,
-        List.copyOf(offsets));
+        List.copyOf(offsets),
+        takeoverOffsets);
+  }
+
+  /**
+   * Records a takeover at the Kafka offsets {@code endOffsets}, in {@code generation} of the sink.
+   */
+  public ResultTopic withTakeover(List<Long> endOffsets, int generation) {
+    return new ResultTopic(
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        rewrittenOffsets,
+        clusterId,
+        transactionalIdSuffix,
+        prematureDeletionOffsets,
+        endOffsets.stream().map(offset -> JobOffsets.fromKafkaOffset(generation, offset)).toList());
+  }
+
+  /**
+   * Returns whether another cluster may have written {@code partition} from {@code jobOffset} on.
+   */
+  public boolean hasTakeoverAfter(int partition, long jobOffset) {
+    return partition < takeoverOffsets.size() && jobOffset < takeoverOffsets.get(partition);
   }
 
   /** Returns whether a premature deletion may have removed the rows before {@code jobOffset}. */

@@ -38,7 +38,7 @@ public record StartLoss(
       return "the exact expired_count of the windows that end by "
           + Instant.ofEpochMilli(horizonMillis);
     }
-    if (tasks.stream().anyMatch(task -> task.kind() == TaskKind.SINK)) {
+    if (cause == Diagnosis.Kind.DIVERGED && toOffset == 0) {
       return "the published events that Kafka lost, in any partition";
     }
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {

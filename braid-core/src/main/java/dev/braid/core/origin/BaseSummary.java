@@ -127,14 +127,15 @@ final class BaseSummary {
     losses.addAll(splitEventLosses);
     losses.addAll(listDiscardedWindows());
     origin.findings().stream()
+        .filter(finding -> finding.kind() != Diagnosis.Kind.UNREADABLE)
         .map(JobOrigin.Finding::task)
-        .filter(task -> task.kind() == TaskKind.SINK)
+        .filter(task -> task.kind() != TaskKind.SOURCE)
         .findFirst()
         .ifPresent(
-            sink ->
+            task ->
                 losses.add(
                     StartLoss.ofRange(
-                        Diagnosis.Kind.DIVERGED, TaskId.ofSource(0), 0, 0, List.of(sink))));
+                        Diagnosis.Kind.DIVERGED, TaskId.ofSource(0), 0, 0, List.of(task))));
     if (!losses.isEmpty() && !origin.acceptsLoss()) {
       return job.withOrigin(origin.withOutcome(JobOrigin.State.REFUSED, List.copyOf(losses)));
     }

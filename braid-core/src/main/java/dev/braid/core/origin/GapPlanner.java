@@ -11,6 +11,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,17 +67,12 @@ final class GapPlanner {
    */
   void planGaps(List<AcceptedGap> jobGaps, List<StartLoss> jobLosses) {
     coverage.getInheritedGaps().listGaps().forEach(this::inheritGap);
-    JobOrigin.Finding finding = origin.getFinding(source);
     if (origin.resumeOffsets().isEmpty()) {
-      omitTruncatedRecords(finding);
-      if (finding.kind() == Diagnosis.Kind.UNREADABLE
-          && skipOmitted(finding.fromOffset()) < finding.toOffset()) {
-        long endOffset = createGaps().findJobOffset(offsets.endOffset());
-        omitRange(
-            Diagnosis.Kind.UNREADABLE,
-            finding.fromOffset(),
-            Math.max(finding.fromOffset(), Math.min(finding.toOffset(), endOffset)));
-      }
+      omitTruncatedRecords(origin.getFinding(source));
+      origin.findings().stream()
+          .filter(this::isUnreadableRange)
+          .sorted(Comparator.comparingLong(JobOrigin.Finding::fromOffset))
+          .forEach(this::omitUnreadableRecords);
     } else {
       beginGeneration(
           Diagnosis.Kind.TOPIC_CHANGED, 0, origin.resumeOffsets().get(source.index()), null, null);
@@ -161,6 +157,25 @@ final class GapPlanner {
   private long findRetainedEnd(LogPosition position) {
     PartitionOffsets answer = offsetsByLeaderEpoch.apply(position.leaderEpoch());
     return Math.min(position.offset(), Math.min(answer.epochEndOffset(), answer.endOffset()));
+  }
+
+  /** A record that has become unreadable after its source has read it stops only a replay. */
+  private boolean isUnreadableRange(JobOrigin.Finding finding) {
+    TaskId task = finding.task();
+    return finding.kind() == Diagnosis.Kind.UNREADABLE
+        && finding.partition() == source.index()
+        && (task.kind() == TaskKind.SOURCE ? task.stage() : job.findGroup(task.stage()))
+            == source.stage();
+  }
+
+  private void omitUnreadableRecords(JobOrigin.Finding finding) {
+    if (skipOmitted(finding.fromOffset()) < finding.toOffset()) {
+      long endOffset = createGaps().findJobOffset(offsets.endOffset());
+      omitRange(
+          Diagnosis.Kind.UNREADABLE,
+          finding.fromOffset(),
+          Math.max(finding.fromOffset(), Math.min(finding.toOffset(), endOffset)));
+    }
   }
 
   private void omitDeletedRecords() {

@@ -92,6 +92,13 @@ final class CheckedResultWriter {
             callback, ends -> callback.handleSuccess(computeRetainedPosition(earlier, ends))));
   }
 
+  /** Returns the {@link RowStatus#retainedPosition} of partitions that have lost no record. */
+  ResultPosition getRetainedPosition() {
+    int[] epochs = new int[position.offsets().length];
+    Arrays.fill(epochs, ResultWriter.CURRENT_EPOCH);
+    return new ResultPosition(position.offsets(), epochs);
+  }
+
   /** {@code epochEnds} tells where the leader epochs of {@code earlier} end in the partitions. */
   private ResultPosition computeRetainedPosition(ResultPosition earlier, ResultPosition epochEnds) {
     long[] offsets = new long[earlier.offsets().length];

@@ -37,6 +37,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -294,12 +295,24 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               if (!owners.isCurrent(edge, frame)) {
                 return;
               }
-              if (retained.isNone()) {
-                filter.addFrame(edge, frame);
-              } else {
+              if (!retained.isNone()) {
                 requestAllRows(edge, frame.confirmedPosition(), retained);
+              } else if (precedesTakeover(frame.confirmedPosition())
+                  && !owners.isSubscribedToAllRows(edge)) {
+                owners.subscribeToAllRows(edge, checkedWriter.getRetainedPosition());
+              } else {
+                filter.addFrame(edge, frame);
               }
             }));
+  }
+
+  /** Returns whether another cluster may have replaced rows that {@code confirmed} covers. */
+  private boolean precedesTakeover(ResultPosition confirmed) {
+    ResultTopic topic = context.getTopology().results().get(context.getId().stage());
+    int[] partitions = topic.listPartitions(context.getId().index());
+    long[] offsets = confirmed.offsets();
+    return IntStream.range(0, offsets.length)
+        .anyMatch(index -> topic.hasTakeoverAfter(partitions[index], offsets[index]));
   }
 
   private boolean isInOpenTransaction(int edge) {

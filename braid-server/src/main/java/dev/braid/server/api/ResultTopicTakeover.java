@@ -11,17 +11,20 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.server.http.HttpException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The part of a repair that makes this cluster's store the owner of a job's result topics. */
 record ResultTopicTakeover(
@@ -74,9 +77,10 @@ record ResultTopicTakeover(
 
   /**
    * Returns {@code plan} with {@code claimsBySink}, and with this store as the owner of the topics
-   * that it takes or creates.
+   * that it takes or creates. The sinks will compare their rows with the topics that it takes.
    */
-  RepairPlan assignOwners(Map<Integer, TopicClaim> claimsBySink, RepairPlan plan) {
+  RepairPlan assignOwners(Map<Integer, TopicClaim> claimsBySink, RepairPlan plan)
+      throws TopicException {
     boolean takesOver = !listStoppedTasks().isEmpty();
     JobTopology repaired =
         takesOver
@@ -89,10 +93,15 @@ record ResultTopicTakeover(
                     takesOver || !job.results().contains(topic)
                         ? topic.withOwnerStorage(topics.getStorage())
                         : topic)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    for (int sinkIndex : claimsBySink.keySet()) {
+      List<Long> endOffsets = topics.listEndOffsets(repaired.plan().sinks().get(sinkIndex));
+      int generation = repaired.repairs().countRebuilds(new TaskId(TaskKind.SINK, sinkIndex, 0));
+      results.set(sinkIndex, results.get(sinkIndex).withTakeover(endOffsets, generation));
+    }
     return new RepairPlan(
         job,
-        repaired.withRepairs(repaired.input().topicId(), results, repaired.repairs()),
+        repaired.withRepairs(repaired.input().topicId(), List.copyOf(results), repaired.repairs()),
         plan.failures(),
         claimsBySink);
   }

@@ -116,7 +116,7 @@ public final class InputLog {
     };
   }
 
-  int getLeaderEpoch() {
+  public int getLeaderEpoch() {
     return leaderEpoch;
   }
 
