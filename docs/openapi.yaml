@@ -53,6 +53,9 @@ paths:
               required: [keys]
               properties:
                 keys: { type: array, maxItems: 10000, items: { $ref: "#/components/schemas/Key" } }
+                merge: { type: boolean, default: false, description: "Merges each key's last tumbling windows. The keys then lack the window." }
+                last: { type: integer, minimum: 1, maximum: 10000, default: 10, description: "With `merge`, the number of windows." }
+                until: { type: [string, integer], description: "With `merge`, a time in the newest window. By default now." }
                 timeout_ms: { $ref: "#/components/schemas/Timeout" }
       responses:
         "200":
@@ -63,6 +66,8 @@ paths:
                 type: object
                 required: [results]
                 properties:
+                  window_start: { type: integer, format: int64, description: The start of the merged windows. }
+                  window_end: { type: integer, format: int64 }
                   results:
                     type: array
                     items:
@@ -86,10 +91,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/merge"
         - $ref: "#/components/parameters/timeout_ms"
       responses:
         "200":
-          description: Consecutive windows, newest first.
+          description: Consecutive windows, newest first, or their merge.
           content: { application/json: { schema: { $ref: "#/components/schemas/Windows" } } }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
@@ -104,10 +110,11 @@ paths:
       parameters:
         - $ref: "#/components/parameters/last"
         - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/merge"
         - $ref: "#/components/parameters/timeout_ms"
       responses:
         "200":
-          description: Consecutive windows, newest first.
+          description: Consecutive windows, newest first, or their merge.
           content: { application/json: { schema: { $ref: "#/components/schemas/Windows" } } }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
@@ -478,6 +485,11 @@ components:
       in: query
       description: The newest window is the last that starts at or before this time. ISO 8601 or epoch milliseconds, by default now.
       schema: { type: string }
+    merge:
+      name: merge
+      in: query
+      description: Merges tumbling windows into one row. The reply is 410 if one of them has expired, and 503 if one is unavailable.
+      schema: { type: boolean, default: false }
     timeout_ms: { name: timeout_ms, in: query, schema: { $ref: "#/components/schemas/Timeout" } }
 
   responses:
@@ -529,19 +541,21 @@ components:
       enum: [ok, absent, unavailable, expired]
 
     Windows:
+      oneOf:
+        - type: object
+          required: [windows]
+          properties:
+            windows: { type: array, items: { $ref: "#/components/schemas/Window" } }
+        - $ref: "#/components/schemas/Window"
+
+    Window:
       type: object
-      required: [windows]
+      required: [window_start, window_end, status]
       properties:
-        windows:
-          type: array
-          items:
-            type: object
-            required: [window_start, window_end, status]
-            properties:
-              window_start: { type: integer, format: int64 }
-              window_end: { type: integer, format: int64 }
-              status: { $ref: "#/components/schemas/ReadStatus" }
-              row: { $ref: "#/components/schemas/Row" }
+        window_start: { type: integer, format: int64 }
+        window_end: { type: integer, format: int64 }
+        status: { $ref: "#/components/schemas/ReadStatus" }
+        row: { $ref: "#/components/schemas/Row" }
 
     JobState:
       enum: [starting, running, degraded, recovering, failed, cancelling, cancelled, deleting]

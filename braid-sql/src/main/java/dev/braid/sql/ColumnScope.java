@@ -4,7 +4,6 @@ import static dev.braid.sql.JobFileException.quoteText;
 
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
-import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,13 +97,10 @@ record ColumnScope(
 
   /** Returns the values of {@code window_start} and {@code window_end}, if there is a window. */
   List<Expression> listWindowBounds() {
-    Expression start = new Expression.WindowStart();
     return window == null
         ? List.of()
         : List.of(
-            start,
-            Expression.Call.of(
-                Operation.ADD, start, new Expression.NumberLiteral(window.sizeMillis())));
+            new Expression.WindowStart(), WindowPlan.createEndExpression(window.sizeMillis()));
   }
 
   /**

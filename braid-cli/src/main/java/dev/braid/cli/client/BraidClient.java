@@ -302,6 +302,7 @@ public final class BraidClient {
    *
    * @param keyColumns the grouping values besides the window
    * @param until a time in the newest window, or null for the worker's current time
+   * @param isMerged whether to get one row for all the windows
    */
   public JsonNode getWindows(
       String job,
@@ -309,10 +310,14 @@ public final class BraidClient {
       List<String> keyColumns,
       int windowCount,
       @Nullable String until,
+      boolean isMerged,
       Duration timeout) {
     StringBuilder target = new StringBuilder(formatViewPath(job, view)).append("/windows");
     keyColumns.forEach(column -> target.append('/').append(encodeSegment(column)));
     target.append("?last=").append(windowCount).append("&timeout_ms=").append(timeout.toMillis());
+    if (isMerged) {
+      target.append("&merge=true");
+    }
     if (until != null) {
       target.append("&until=").append(encodeSegment(until));
     }

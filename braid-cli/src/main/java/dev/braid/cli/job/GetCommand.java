@@ -58,6 +58,9 @@ public final class GetCommand implements Runnable {
           "With --last: a time in the newest window, as ISO 8601 or epoch milliseconds. Default: now.")
   private @Nullable String until;
 
+  @Option(names = "--merge", description = "With --last: merges the tumbling windows into one row.")
+  private boolean isMerged;
+
   @Option(
       names = "--json-keys",
       description = "Each KEY is JSON: an array for several grouping columns, null for NULL.")
@@ -76,6 +79,9 @@ public final class GetCommand implements Runnable {
 
   @Override
   public void run() {
+    if (windowCount == null && isMerged) {
+      throw new ParameterException(spec.commandLine(), "--merge needs --last");
+    }
     if (windowCount == null && (keys.isEmpty() || until != null)) {
       throw new ParameterException(
           spec.commandLine(),
@@ -87,10 +93,10 @@ public final class GetCommand implements Runnable {
     }
     BraidClient client = clientOptions.openClient();
     if (windowCount != null) {
-      JsonNode response = client.getWindows(job, view, keys, windowCount, until, timeout);
+      JsonNode response = client.getWindows(job, view, keys, windowCount, until, isMerged, timeout);
       printResponse(
           response,
-          response.path("windows"),
+          isMerged ? Json.MAPPER.createArrayNode().add(response) : response.path("windows"),
           "WINDOW",
           result -> Instant.ofEpochMilli(result.path("window_start").asLong()));
     } else {

@@ -15,9 +15,11 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.OwnerMetadata;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
+import dev.braid.core.read.WindowSubsets;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
@@ -147,6 +149,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
           ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
+      case WINDOW_QUERY ->
+          ReadServer.answerQuery(context.getServices().outbox(), message, this::mergeWindows);
       default ->
           throw new FormatException(
               "an aggregate task got a message of type " + message.header().type());
@@ -415,6 +419,22 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private ReadResult readKey(byte[] key) {
     long completeThroughMillis = completeThrough.getKeyMillis(key);
     ReadResult result = ownedRows.readKey(key, completeThroughMillis);
+    return releaseResult(result, completeThroughMillis);
+  }
+
+  private ReadResult mergeWindows(byte[] subset) {
+    ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
+    List<byte[]> keys = WindowSubsets.listKeys(subset, view);
+    long completeThroughMillis = Long.MAX_VALUE;
+    for (byte[] key : keys) {
+      completeThroughMillis = Math.min(completeThroughMillis, completeThrough.getKeyMillis(key));
+    }
+    return releaseResult(
+        ownedRows.mergeWindows(keys, completeThroughMillis), completeThroughMillis);
+  }
+
+  /** Returns {@code result} if this task may answer reads. */
+  private ReadResult releaseResult(ReadResult result, long completeThroughMillis) {
     return isPublishing()
             && !completeThrough.isPending(completeThroughMillis)
             && lostInput.permitsReads()

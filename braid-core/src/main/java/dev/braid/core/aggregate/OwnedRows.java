@@ -9,6 +9,7 @@ import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.read.WindowMerger;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
@@ -16,6 +17,7 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +122,48 @@ final class OwnedRows implements PageServer.Rows {
       return ReadResult.UNAVAILABLE;
     }
     return completeRow(key, rowBuffer, blobBuffer, completeThroughMillis);
+  }
+
+  /**
+   * Returns the merge of the windows with {@code keys}, oldest first, with accumulators as its
+   * blobs. It reads all of them, so that all start to load.
+   */
+  ReadResult mergeWindows(List<byte[]> keys, long completeThroughMillis) {
+    // Windows are withheld, sealed and expired in the order of their time.
+    byte[] oldestKey = keys.get(0);
+    ReadResult refusal = expiry == null ? null : expiry.findRefusal(oldestKey);
+    if (refusal != null) {
+      return refusal;
+    }
+    WindowMerger merger = new WindowMerger(viewLayout);
+    merger.limitCompleteThrough(
+        expiry == null
+            ? completeThroughMillis
+            : expiry.limitCompleteThrough(oldestKey, completeThroughMillis));
+    for (int index = 0; index < keys.size(); index++) {
+      if (index % hashes.length == 0) {
+        prefetchKeys(keys, index);
+      }
+      byte[] key = keys.get(index);
+      if (table.readKey(key, 0, key.length, rowBuffer, blobBuffer)
+          && !snapshots.isWithheld(key, key.length)) {
+        System.arraycopy(blobBuffer, 0, resultBlobs, 0, resultBlobs.length);
+        slots.mergeSlots(key, key.length, blobBuffer, rowBuffer, resultBlobs);
+        merger.addRow(rowBuffer, resultBlobs);
+      } else {
+        merger.addResult(ReadResult.UNAVAILABLE);
+      }
+    }
+    return merger.buildResult();
+  }
+
+  private void prefetchKeys(List<byte[]> keys, int startIndex) {
+    int keyCount = Math.min(hashes.length, keys.size() - startIndex);
+    for (int index = 0; index < keyCount; index++) {
+      byte[] key = keys.get(startIndex + index);
+      hashes[index] = KeyHash.hashKey(key, 0, key.length);
+    }
+    table.prefetchKeys(hashes, keyCount);
   }
 
   @Override

@@ -29,7 +29,9 @@ public enum MessageType {
   /** Any event loop to an owner's loop: follows queries that have no reply yet. */
   READ_PROBE(15),
   /** The same payload, back to the event loop that asked. */
-  READ_PROBE_REPLY(16);
+  READ_PROBE_REPLY(16),
+  /** Any event loop to an owner: sets of windows to merge. It gets a {@link #READ_REPLY}. */
+  WINDOW_QUERY(17);
 
   private static final MessageType[] TYPES = values();
 
@@ -39,9 +41,14 @@ public enum MessageType {
     this.code = code;
   }
 
+  /** Returns true for the queries that get a {@link #READ_REPLY}. */
+  public boolean isRowQuery() {
+    return this == READ_QUERY || this == WINDOW_QUERY;
+  }
+
   /** Returns true for the queries and replies of reads and exports, which need no order. */
   public boolean isRead() {
-    return this == READ_QUERY
+    return isRowQuery()
         || this == READ_REPLY
         || this == PAGE_QUERY
         || this == PAGE_REPLY

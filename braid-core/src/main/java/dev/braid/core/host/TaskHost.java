@@ -270,7 +270,7 @@ public final class TaskHost {
   private void handleMessage(Message message) {
     MessageType type = message.header().type();
     TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
-    hasReadMessages |= type == MessageType.READ_QUERY;
+    hasReadMessages |= type.isRowQuery();
     if (type == MessageType.DELTA_NOTICES) {
       handleNotices(message);
     } else if (type == MessageType.READ_REPLY && message.target().kind() != TaskKind.SINK) {
@@ -283,7 +283,7 @@ public final class TaskHost {
       ReadProbe probe = ReadProbe.readFrom(message.payload());
       reads.handleProbeReply(message.origin(), message.header().sender(), probe);
       pages.handleProbeReply(message.origin(), probe);
-    } else if (type == MessageType.READ_QUERY && (runner == null || !runner.isRestored())) {
+    } else if (type.isRowQuery() && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {
       scheduler.runAndCharge(message.header().jobId(), () -> runner.handleMessage(message));

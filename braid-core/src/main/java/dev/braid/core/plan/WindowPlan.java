@@ -17,6 +17,12 @@ public record WindowPlan(
     return (int) (sizeMillis / slideMillis);
   }
 
+  /** Returns the value of {@code window_end} in a view whose windows have {@code sizeMillis}. */
+  public static Expression createEndExpression(long sizeMillis) {
+    return Expression.Call.of(
+        Operation.ADD, new Expression.WindowStart(), new Expression.NumberLiteral(sizeMillis));
+  }
+
   /** Returns the start of the latest window that contains {@code timeMillis}. */
   public long findLatestStart(long timeMillis) {
     return timeMillis - Math.floorMod(timeMillis - offsetMillis, slideMillis);

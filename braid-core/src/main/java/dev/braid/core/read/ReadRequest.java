@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param view the index in the job's plan
  * @param keys encoded keys, which may repeat
+ * @param hasWindowSubsets whether {@code keys} are {@link WindowSubsets}
  * @param minimumVersion a row below this version counts as unavailable
  * @param isEvicted ends the read before its timeout, within one retry interval
  */
@@ -15,11 +16,12 @@ public record ReadRequest(
     int jobId,
     int view,
     List<byte[]> keys,
+    boolean hasWindowSubsets,
     long minimumVersion,
     long timeoutNanos,
     BooleanSupplier isEvicted) {
   public ReadRequest(
       int jobId, int view, List<byte[]> keys, long minimumVersion, long timeoutNanos) {
-    this(jobId, view, keys, minimumVersion, timeoutNanos, () -> false);
+    this(jobId, view, keys, false, minimumVersion, timeoutNanos, () -> false);
   }
 }

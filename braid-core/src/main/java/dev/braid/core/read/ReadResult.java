@@ -6,7 +6,7 @@ import dev.braid.state.table.Blobs;
  * The outcome of reading one key.
  *
  * @param row the row's words; empty unless the status is {@code OK}
- * @param blobs the results of the row's blobs
+ * @param blobs the results of the row's blobs, or their accumulators for {@link WindowSubsets}
  * @param completeThroughMillis every event acknowledged before this time is included; zero while
  *     unknown
  * @param candidateMask bit {@code i} is set if the owner's candidate partial task {@code i} holds a
@@ -14,14 +14,20 @@ import dev.braid.state.table.Blobs;
  */
 public record ReadResult(
     Status status, long[] row, byte[][] blobs, long completeThroughMillis, int candidateMask) {
+  private static final long[] NO_WORDS = {};
+
   public static final ReadResult UNAVAILABLE =
-      new ReadResult(Status.UNAVAILABLE, new long[0], Blobs.NONE, 0, 0);
+      new ReadResult(Status.UNAVAILABLE, NO_WORDS, Blobs.NONE, 0, 0);
 
   public static final ReadResult EXPIRED =
-      new ReadResult(Status.EXPIRED, new long[0], Blobs.NONE, 0, 0);
+      new ReadResult(Status.EXPIRED, NO_WORDS, Blobs.NONE, 0, 0);
+
+  public static ReadResult ofAbsent(long completeThroughMillis) {
+    return new ReadResult(Status.ABSENT, NO_WORDS, Blobs.NONE, completeThroughMillis, 0);
+  }
 
   /** Returns the size of the row's words and blobs. */
-  int computeValueBytes() {
+  public int computeValueBytes() {
     int sizeBytes = Long.BYTES * row.length;
     for (byte[] blob : blobs) {
       sizeBytes += blob == null ? 0 : blob.length;

@@ -9,6 +9,7 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -183,7 +184,11 @@ public final class ReadRouter {
     Map<TaskId, IntList> indexesByOwner = new LinkedHashMap<>();
     for (int index = 0; index < request.keys().size(); index++) {
       if (read.isUnavailable(index)) {
-        TaskId owner = router.getOwner(request.view(), request.keys().get(index));
+        byte[] key = request.keys().get(index);
+        TaskId owner =
+            request.hasWindowSubsets()
+                ? new TaskId(TaskKind.AGGREGATE, request.view(), WindowSubsets.readOwnerIndex(key))
+                : router.getOwner(request.view(), key);
         if (!read.getQueriesByOwner().containsKey(owner)) {
           indexesByOwner.computeIfAbsent(owner, unused -> new IntArrayList()).add(index);
         }
@@ -197,12 +202,11 @@ public final class ReadRouter {
 
   private PendingQueries splitKeys(
       long readId, ReadRequest request, TaskId owner, IntList indexes) {
+    MessageType type =
+        request.hasWindowSubsets() ? MessageType.WINDOW_QUERY : MessageType.READ_QUERY;
     PendingQueries queries =
         new PendingQueries(
-            outbox,
-            abandonedQueries,
-            new MessageHeader(MessageType.READ_QUERY, request.jobId(), owner),
-            readId);
+            outbox, abandonedQueries, new MessageHeader(type, request.jobId(), owner), readId);
     for (int position = 0; position < indexes.size(); ) {
       ReadQuery query = new ReadQuery(readId, new IntArrayList(), new ArrayList<>());
       int keyBytes = 0;

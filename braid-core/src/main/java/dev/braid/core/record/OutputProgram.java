@@ -8,6 +8,7 @@ import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,11 +23,14 @@ final class OutputProgram {
   private final ExpressionProgram program;
   private final List<RowInput> rowInputs = new ArrayList<>();
 
+  private final @Nullable Value windowEnd;
   private final Value[] keyValues;
   private final Value[] results;
   private boolean needsKey;
 
-  OutputProgram(ViewPlan view, KeyCodec keyCodec) {
+  /** {@code windowEnd}, unless null, replaces the value of {@code window_end}. */
+  OutputProgram(ViewPlan view, KeyCodec keyCodec, @Nullable Value windowEnd) {
+    this.windowEnd = windowEnd;
     this.view = view;
     program = new ExpressionProgram(this::findInput, view.selectOutputRules());
     this.keyCodec = keyCodec;
@@ -68,6 +72,12 @@ final class OutputProgram {
       RowInput input = new RowInput(source, new Value());
       rowInputs.add(input);
       return input.value;
+    }
+    WindowPlan window = view.window();
+    if (windowEnd != null
+        && window != null
+        && expression.equals(WindowPlan.createEndExpression(window.sizeMillis()))) {
+      return windowEnd;
     }
     // A literal needs no key, even if it is one, and must have its value from the start.
     if (expression instanceof Expression.Leaf

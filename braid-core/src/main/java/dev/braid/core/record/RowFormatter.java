@@ -23,11 +23,22 @@ public final class RowFormatter {
   private final byte[][] prefixes;
 
   public RowFormatter(ViewPlan view) {
+    this(view, null);
+  }
+
+  /** Returns a formatter for merged windows, whose keys have the start of the oldest. */
+  public static RowFormatter ofMergedWindows(ViewPlan view, long endMillis) {
+    Value windowEnd = new Value();
+    windowEnd.setNumber(endMillis);
+    return new RowFormatter(view, windowEnd);
+  }
+
+  private RowFormatter(ViewPlan view, @Nullable Value windowEnd) {
     keyCodec = new KeyCodec(view);
     columns = view.outputColumns().toArray(OutputColumn[]::new);
     prefixes = Arrays.stream(columns).map(RowFormatter::encodePrefix).toArray(byte[][]::new);
     boolean hasComputed = Arrays.stream(columns).anyMatch(OutputColumn.Computed.class::isInstance);
-    program = hasComputed ? new OutputProgram(view, keyCodec) : null;
+    program = hasComputed ? new OutputProgram(view, keyCodec, windowEnd) : null;
   }
 
   /**

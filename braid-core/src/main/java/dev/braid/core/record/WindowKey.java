@@ -20,7 +20,7 @@ public final class WindowKey {
     return (key, offset, length) -> parseStart(key, offset, length) + sizeMillis;
   }
 
-  static long parseStart(byte[] key, int offset, int length) {
+  public static long parseStart(byte[] key, int offset, int length) {
     int position = offset + length - (key[offset + length - 1] == ']' ? 2 : 1);
     long magnitude = 0;
     for (long weight = 1; position >= offset && JsonText.isDigit(key[position]); weight *= 10) {
@@ -32,7 +32,7 @@ public final class WindowKey {
   /**
    * Returns the length of what precedes the start, which all windows of one group have in common.
    */
-  static int findPrefixLength(byte[] key, int offset, int length) {
+  public static int findPrefixLength(byte[] key, int offset, int length) {
     int prefixLength = key[offset + length - 1] == ']' ? length : 0;
     while (prefixLength > 0 && key[offset + prefixLength - 1] != ',') {
       prefixLength--;
@@ -44,6 +44,19 @@ public final class WindowKey {
   static void replaceStart(ByteWriter key, long startMillis) {
     boolean isArray = key.getArray()[key.size() - 1] == ']';
     key.truncate(findPrefixLength(key.getArray(), 0, key.size()));
+    writeSuffix(startMillis, isArray, key);
+  }
+
+  /** Returns the key of the window at {@code startMillis}, given that of another window. */
+  public static byte[] copyWithStart(byte[] key, long startMillis) {
+    ByteWriter copy = new ByteWriter(key.length + Long.BYTES);
+    copy.writeBytes(key, 0, key.length);
+    replaceStart(copy, startMillis);
+    return copy.toByteArray();
+  }
+
+  /** Appends what follows the {@link #findPrefixLength prefix} in the key of a window. */
+  public static void writeSuffix(long startMillis, boolean isArray, ByteWriter key) {
     JsonText.writeInteger(startMillis, key);
     if (isArray) {
       key.writeByte(']');

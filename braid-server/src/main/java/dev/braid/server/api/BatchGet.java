@@ -23,20 +23,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Skewed batches repeat their hot keys, so each distinct string is read and formatted once.
  *
+ * @param mergedRange the windows to merge for each key, or null for a plain read
  * @param distinctKeys the keys as the request spells them, which the reply echoes
- * @param encodedKeys the encoding of each distinct key
+ * @param encodedKeys the encoding of each distinct key, with the oldest window of {@code
+ *     mergedRange}
  * @param keyIndexes for each requested key, its index among the distinct ones
  */
 record BatchGet(
-    List<JsonNode> distinctKeys, List<byte[]> encodedKeys, IntList keyIndexes, long timeoutMillis) {
+    @Nullable WindowRange mergedRange,
+    List<JsonNode> distinctKeys,
+    List<byte[]> encodedKeys,
+    IntList keyIndexes,
+    long timeoutMillis) {
   static final int MAX_KEY_COUNT = 10_000;
 
   private static final long MAX_REPLY_BYTES = Math.min(1 << 29, HttpServer.REQUEST_MEMORY_BYTES);
   private static final int EXPECTED_RESULT_BYTES = 200;
-  private static final byte[] RESULTS_START = "{\"results\":[".getBytes(US_ASCII);
+  private static final byte[] RESULTS_START = "\"results\":[".getBytes(US_ASCII);
   private static final byte[] KEY_FIELD = "{\"key\":".getBytes(US_ASCII);
 
-  static BatchGet parseBody(byte[] body, ViewCodec codec) {
+  static BatchGet parseBody(byte[] body, ViewCodec codec, long nowMillis) {
     JsonNode root = Routes.BATCH_GET.parseBody(body);
     JsonNode keys = root.path("keys");
     if (!keys.isArray()) {
@@ -46,8 +52,10 @@ record BatchGet(
       throw HttpException.ofBadRequest(
           "keys has " + keys.size() + " elements, but the limit is " + MAX_KEY_COUNT);
     }
+    WindowRange range = parseMergedRange(root, codec, nowMillis);
     BatchGet batch =
         new BatchGet(
+            range,
             new ArrayList<>(keys.size()),
             new ArrayList<>(keys.size()),
             new IntArrayList(keys.size()),
@@ -59,7 +67,11 @@ record BatchGet(
       Integer index = key.isTextual() ? indexesByText.putIfAbsent(key.textValue(), newIndex) : null;
       if (index == null) {
         batch.distinctKeys.add(key);
-        batch.encodedKeys.add(codec.encodeKey(listColumns(key)));
+        List<@Nullable String> columns = listColumns(key);
+        batch.encodedKeys.add(
+            range == null
+                ? codec.encodeKey(columns)
+                : range.encodeKey(columns, range.windowCount() - 1, codec));
       }
       batch.keyIndexes.add(index == null ? newIndex : index);
     }
@@ -81,6 +93,10 @@ record BatchGet(
     ByteWriter json = new ByteWriter(EXPECTED_RESULT_BYTES * (keyIndexes.size() + 1));
     int[] resultOffsets = new int[results.size()];
     int[] resultLengths = new int[results.size()];
+    json.writeByte('{');
+    if (mergedRange != null) {
+      ViewCodec.writeRaw(mergedRange.formatBounds() + ",", json);
+    }
     ViewCodec.writeRaw(RESULTS_START, json);
     for (int position = 0; position < keyIndexes.size(); position++) {
       if (position > 0) {
@@ -105,6 +121,26 @@ record BatchGet(
   /** Returns whether {@code result} has a row for which {@code reply} has no room. */
   static boolean exceedsReplyLimit(ReadResult result, ByteWriter reply) {
     return reply.size() > MAX_REPLY_BYTES && result.status() == ReadResult.Status.OK;
+  }
+
+  private static @Nullable WindowRange parseMergedRange(
+      JsonNode body, ViewCodec codec, long nowMillis) {
+    JsonNode merge = body.path("merge");
+    if (body.hasNonNull("merge") && !merge.isBoolean()) {
+      throw HttpException.ofBadRequest(
+          "merge must be true or false, but is %.64s".formatted(merge));
+    }
+    String last = body.hasNonNull("last") ? body.get("last").toString() : null;
+    JsonNode time = body.path("until");
+    String until =
+        time.isTextual() ? time.textValue() : body.hasNonNull("until") ? time.toString() : null;
+    if (merge.booleanValue()) {
+      return WindowRange.parseRange(codec.getView(), last, until, nowMillis);
+    }
+    if (last != null || until != null) {
+      throw HttpException.ofBadRequest("in a batch, last and until need \"merge\": true");
+    }
+    return null;
   }
 
   private void writeResult(int index, ReadResult result, ViewCodec codec, ByteWriter json) {

@@ -25,13 +25,13 @@ final class Routes {
           .withParameters("min_version", "timeout_ms");
   static final Route BATCH_GET =
       Route.ofQuery(POST, "/v1/jobs/{job}/views/{view}/batch-get")
-          .withBodyFields("keys", "timeout_ms");
+          .withBodyFields("keys", "last", "until", "merge", "timeout_ms");
   static final Route GET_WINDOWS =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows/{key}")
-          .withParameters("last", "until", "timeout_ms");
+          .withParameters("last", "until", "merge", "timeout_ms");
   static final Route GET_KEYLESS_WINDOWS =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/windows")
-          .withParameters("last", "until", "timeout_ms");
+          .withParameters("last", "until", "merge", "timeout_ms");
   static final Route EXPORT_ROWS =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/export")
           .withParameters("limit", "cursor", "timeout_ms");

@@ -83,7 +83,21 @@ final class RowRoutes {
         List<byte[]> keys, long minimumVersion, long timeoutMillis, Future<?> eviction) {
       long timeoutNanos =
           TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis - waitedMillis));
-      return new ReadRequest(job.id(), view, keys, minimumVersion, timeoutNanos, eviction::isDone);
+      return new ReadRequest(
+          job.id(),
+          view,
+          keys,
+          /* hasWindowSubsets= */ false,
+          minimumVersion,
+          timeoutNanos,
+          eviction::isDone);
+    }
+
+    ReadRequest createSubsetRead(List<byte[]> subsets, long remainingNanos, Future<?> eviction) {
+      long timeoutNanos =
+          Math.max(TimeUnit.MILLISECONDS.toNanos(MIN_TIMEOUT_MILLIS), remainingNanos);
+      return new ReadRequest(
+          job.id(), view, subsets, /* hasWindowSubsets= */ true, 0, timeoutNanos, eviction::isDone);
     }
   }
 
@@ -192,16 +206,23 @@ final class RowRoutes {
 
   private CompletableFuture<Response> getBatch(ViewRequest request) {
     byte[] body = request.http().body();
-    BatchGet batch = BatchGet.parseBody(body, request.codec());
+    BatchGet batch =
+        BatchGet.parseBody(body, request.codec(), SystemClock.INSTANCE.getWallMillis());
+    WindowRange range = batch.mergedRange();
+    ViewCodec codec =
+        range == null ? request.codec() : request.codec().getMergedCodec(range.getEndMillis());
     Function<List<ReadResult>, Response> formatter =
-        results ->
-            Response.ofEncodedJson(
-                HttpResponseStatus.OK, batch.formatReply(results, request.codec()));
+        results -> Response.ofEncodedJson(HttpResponseStatus.OK, batch.formatReply(results, codec));
+    long heapBytes = ReadLimiter.estimateHeapBytes(batch.keyIndexes().size(), body.length);
+    if (range != null) {
+      return readMerged(
+          request, range, batch.encodedKeys(), batch.timeoutMillis(), heapBytes, formatter);
+    }
     if (batch.encodedKeys().isEmpty()) {
       return CompletableFuture.completedFuture(formatter.apply(List.of()));
     }
     return limiter.runRead(
-        ReadLimiter.estimateHeapBytes(batch.keyIndexes().size(), body.length),
+        heapBytes,
         eviction ->
             tasks
                 .readRows(
@@ -211,22 +232,57 @@ final class RowRoutes {
   }
 
   private CompletableFuture<Response> getWindows(ViewRequest request) {
-    ViewPlan view = request.job().plan().views().get(request.view());
-    LastWindows windows =
-        LastWindows.parseRequest(
-            request.http(), view, request.codec(), SystemClock.INSTANCE.getWallMillis());
-    long timeoutMillis = getTimeoutMillis(request.http());
+    Request http = request.http();
+    WindowRange range =
+        WindowRange.parseRange(
+            request.codec().getView(),
+            http.findParameter("last"),
+            http.findParameter("until"),
+            SystemClock.INSTANCE.getWallMillis());
+    List<String> keySegments =
+        http.route().equals(Routes.GET_WINDOWS) ? http.getKeySegments() : List.of();
+    long timeoutMillis = getTimeoutMillis(http);
+    if (http.getBooleanParameter("merge")) {
+      byte[] key = range.encodeKey(keySegments, range.windowCount() - 1, request.codec());
+      return readMerged(
+          request,
+          range,
+          List.of(key),
+          timeoutMillis,
+          ReadLimiter.estimateHeapBytes(1, key.length),
+          results -> formatMergedRow(request.codec(), range, key, results.get(0)));
+    }
+    LastWindows windows = new LastWindows(range, keySegments, request.codec());
     return limiter.runRead(
-        ReadLimiter.estimateHeapBytes(
-            windows.windowCount(),
-            windows.windowCount() * windows.measureKeyBytes(request.codec())),
+        ReadLimiter.estimateHeapBytes(range.windowCount(), windows.measureKeyBytes()),
         eviction -> {
-          List<byte[]> keys = windows.encodeKeys(request.codec());
+          List<byte[]> keys = windows.encodeKeys();
           return tasks
-              .readRows(
-                  request.http().loopIndex(), request.createRead(keys, 0, timeoutMillis, eviction))
-              .thenApply(results -> windows.formatReply(keys, results, request.codec()));
+              .readRows(http.loopIndex(), request.createRead(keys, 0, timeoutMillis, eviction))
+              .thenApply(results -> windows.formatReply(keys, results));
         });
+  }
+
+  private CompletableFuture<Response> readMerged(
+      ViewRequest request,
+      WindowRange range,
+      List<byte[]> oldestKeys,
+      long timeoutMillis,
+      long heapBytes,
+      Function<List<ReadResult>, Response> formatter) {
+    MergedRead read =
+        new MergedRead(request.job(), request.view(), range, oldestKeys, SystemClock.INSTANCE);
+    return limiter.runRead(
+        heapBytes + read.estimateSliceBytes(),
+        eviction ->
+            read.readRows(
+                    (subsets, timeoutNanos) ->
+                        tasks.readRows(
+                            request.http().loopIndex(),
+                            request.createSubsetRead(subsets, timeoutNanos, eviction)),
+                    TimeUnit.MILLISECONDS.toNanos(timeoutMillis - request.waitedMillis()),
+                    eviction)
+                .thenApply(formatter));
   }
 
   private CompletableFuture<Response> exportRows(ViewRequest request) {
@@ -284,6 +340,23 @@ final class RowRoutes {
       case OK -> {
         ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
         codec.writeRow(key, result, json);
+        yield Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
+      }
+    };
+  }
+
+  private static Response formatMergedRow(
+      ViewCodec codec, WindowRange range, byte[] oldestKey, ReadResult result) {
+    return switch (result.status()) {
+      case EXPIRED ->
+          Response.ofError(HttpResponseStatus.GONE, "a window of the range has expired");
+      case UNAVAILABLE ->
+          HttpException.ofUnavailable("a window of the range is recovering").getResponse();
+      case OK, ABSENT -> {
+        ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
+        ViewCodec.writeRaw("{" + range.formatBounds(), json);
+        codec.getMergedCodec(range.getEndMillis()).writeStatusAndRow(oldestKey, result, json);
+        json.writeByte('}');
         yield Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
       }
     };

@@ -34,24 +34,47 @@ final class ViewCodec {
 
   private byte[] cachedSecondText = new byte[0];
 
+  /** The codec that {@link #getMergedCodec} has last returned, and its argument. */
+  private @Nullable ViewCodec mergedCodec;
+
+  private long mergedEndMillis;
+
   ViewCodec(ViewPlan view) {
+    this(view, new RowFormatter(view));
+  }
+
+  private ViewCodec(ViewPlan view, RowFormatter rowFormatter) {
     this.view = view;
     window = view.window();
     keyCodec = new KeyCodec(view);
-    rowFormatter = new RowFormatter(view);
+    this.rowFormatter = rowFormatter;
   }
 
   ViewPlan getView() {
     return view;
   }
 
+  /** Returns a codec for the merge of windows that end at {@code endMillis}. */
+  ViewCodec getMergedCodec(long endMillis) {
+    if (mergedCodec == null || mergedEndMillis != endMillis) {
+      mergedCodec = new ViewCodec(view, RowFormatter.ofMergedWindows(view, endMillis));
+      mergedEndMillis = endMillis;
+    }
+    return mergedCodec;
+  }
+
   byte[] encodeKey(List<@Nullable String> columns) {
+    byte[] key = encodeColumns(columns);
+    if (window != null) {
+      checkWindowStart(window, keyCodec.decodeKey(key).get(columns.size() - 1));
+    }
+    return key;
+  }
+
+  /** Like {@link #encodeKey}, without the check that a window starts at the key's time. */
+  byte[] encodeColumns(List<@Nullable String> columns) {
     try {
-      byte[] key = keyCodec.encodeKey(columns);
-      if (window != null) {
-        checkWindowStart(window, keyCodec.decodeKey(key).get(columns.size() - 1));
-      }
-      return key;
+      return keyCodec.encodeKey(columns);
     } catch (IllegalArgumentException invalid) {
       throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
     }

@@ -45,6 +45,16 @@ class BatchGetTest {
   }
 
   @Test
+  void rangeNeedsAMergeAndAViewWithWindows() {
+    assertThatThrownBy(() -> parseBody("{\"keys\": [], \"last\": 2}"))
+        .hasMessageContaining("need \"merge\": true");
+    assertThatThrownBy(() -> parseBody("{\"keys\": [], \"merge\": 1}"))
+        .hasMessageContaining("true or false");
+    assertThatThrownBy(() -> parseBody("{\"keys\": [], \"merge\": true}"))
+        .hasMessageContaining("has no windows");
+  }
+
+  @Test
   void replyEchoesEachKeyWithItsStatusAndTime() {
     BatchGet batch = parseBody("{\"keys\": [\"a\\\"\", 42, null, [\"b\"], \"c\"]}");
     List<ReadResult> results =
@@ -114,7 +124,7 @@ class BatchGetTest {
   }
 
   private BatchGet parseBody(String body) {
-    return BatchGet.parseBody(body.getBytes(UTF_8), codec);
+    return BatchGet.parseBody(body.getBytes(UTF_8), codec, 0);
   }
 
   private ReadResult createRow(long completeThroughMillis) {

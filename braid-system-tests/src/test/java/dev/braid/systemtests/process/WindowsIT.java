@@ -157,6 +157,9 @@ class WindowsIT {
     "shops/windows/a?last=0, from 1 to 10000",
     "shops/windows/a?last=10001, from 1 to 10000",
     "shops/windows/a?until=yesterday, ISO 8601",
+    "shops/windows/a?merge=true, needs tumbling windows",
+    "days/windows?merge=yes, true or false",
+    "days/windows/a?merge=true, column count is 1",
     "shops/windows, grouped by (shop)",
     "days/windows/a, column count is 1"
   })
