@@ -278,3 +278,10 @@ answer `expired` without its partial tasks. One whose backup is deleted or outda
 The rebuilds in `ExpiryScheduleTest` that needed `--accept-loss` now assert an exact restore, or a failed owner and a refused repair.
 
 `SeedRunTest` expected the third overlap seed to fail with a known delay of a planned move. Its schedule has shifted, so it is among the seeds that must pass again. `PlannedMoveTest` keeps the expected failure.
+
+## Clocks that fall behind
+
+[Without a confirmed time](wall-clocks.md#the-confirmed-time-is-deleted), `complete_through` lags while most coordinators' clocks are behind. This is a deliberate loss of freshness for a true bound, so these checks are weaker.
+`Convergence` measures its age against the majority's clocks. `WallClockTest` and three cases of `CoordinatorClockTest` assert the lag and its end, where they asserted or expected no lag.
+Three further cases there, one in `MajorityLeaseTest` and two scripts tested only the deleted mechanism. `known/one-coordinator-clock-behind` is expected to fail again.
+Every check that the time is not ahead is unchanged, and `ClockPropertyTest` is stricter.

@@ -76,9 +76,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Seed 782652 on aa89f3f7 converges only after 77 s, because its sinks [wait for a download](simulation.md#seed-782652) of segments of 256 bytes.
 - About 0.3% of the failover seeds [miss a bound](simulating-partial-failures.md#results), on delays or revocations and never on a wrong row. Most have a cut that
   flaps with outages of under 1.6 s, which delays keys by over 5 s or gets a healthy worker revoked. Most others have a worker that is slow, but not slow enough to be relieved.
-- `complete_through` lags or stays ahead after three histories of clock errors that [no rule can tell from their opposites](wall-clocks.md#what-no-rule-can-tell-apart).
-- Seed 754568 fails `Convergence` with the known issue "`complete_through` lags if all nodes start while most coordinators' clocks are behind". All nodes restart, and the only coordinator's clock
-  is set back before any time is confirmed. `SimulatedCluster.computeMinConfirmedMillis` does not excuse that case. With the earlier bound, the coordinators' wall time, the seed passes.
+- `complete_through` and expiry lag while most coordinators' clocks are behind, which [no rule can tell from a worker that is ahead](wall-clocks.md#the-confirmed-time-is-deleted).
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md). Seed 11732 did on f8350104, and passes on e3753349.
 - A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
 - Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's first start after the
@@ -247,7 +245,6 @@ These cases remain after fixes. Each has a test that is expected to fail.
 
 Each of these was relaxed or deleted, and has no replacement that is as strict.
 
-- While most coordinators' clocks are behind, `Convergence` allows `complete_through` to [lag by drift, freezes and the steps of workers' clocks](bugs/one-coordinator-clock-behind.md#what-remains).
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs, and have no replacements yet.
 - Random truncations always hit a checkpointed record, and some truncation schedules drop read replies until the sink fails.

@@ -1,7 +1,7 @@
 # The rule for wall clocks
 
 Four fixes in this area each caused a new bug. Each added a test of whether one node's own clock had stepped, which no other node and no later process could repeat.
-This page states the whole rule. `ClockPropertyTest` checks it with seeded steps, restarts and kills on 1, 3 and 5 coordinators.
+This page states the rule of release 0.4, and [the one that replaced it](#the-confirmed-time-is-deleted). `ClockPropertyTest` checks it with seeded steps, restarts and kills on 1, 3 and 5 coordinators.
 
 ## The rule
 
@@ -59,3 +59,19 @@ C stays low after a start with clocks that were behind, or after all workers wer
 That shows only if most coordinators' clocks fall behind later, and the lag is then the smaller of the two errors.
 An independent tester (a model) showed that one worker suffices while the only other one restarts (`reproductions/upgrade/restarted-worker-inherits-slow-clock`).
 The rule stays, because a time that lags is still true, and one that is ahead is not.
+
+## The confirmed time is deleted
+
+The rule above chose the later time in the third pair of histories, and so gave a wrong answer in one of them: `complete_through` stayed ahead, and covered events that a row lacked.
+Any rule that remembers a time has such a history, because it cannot tell a correction from a clock that falls behind. So `complete_through` now has the error
+min(W, M), with recent readings only, like the expiry limit. In each pair, that is the earlier time.
+
+| | With a confirmed time | Without |
+| --- | --- | --- |
+| A worker and a majority start ahead, and the majority is corrected | Ahead until the worker is corrected | Right after the next grant |
+| No majority is both up and right | Right in some histories, and behind in three | Behind by that error, and still true |
+| Code | `ConfirmedClock`, three fields of messages, two times in `Lease` | 80 lines in `CoordinatorClocks` |
+
+The second row is the cost. Rows and their versions do not wait for it. `CoordinatorClockTest.correctedCoordinatorLowersTheTimeAfterAllNodesStartedAhead` was the expected failure, and passes.
+`ClockPropertyTest` now asserts the exact error in place of a range. The scripts `known/coordinator-restarts-with-clock-behind` and `upgrade/restarted-worker-inherits-slow-clock`
+showed further histories of the same lag, and are deleted.

@@ -89,7 +89,7 @@ final class Convergence {
     long slowestWallMillis =
         cluster.listWorkers().stream()
             .mapToLong(worker -> worker.getProcess().getClock().getWallMillis())
-            .reduce(cluster.computeMinConfirmedMillis(), Math::min);
+            .reduce(cluster.getCoordinatorWallMillis(), Math::min);
     List<Observation.Read> reads = simulation.getClient().readAllKeys();
     long[] rejectedCounts =
         IntStream.range(0, simulation.getKafka().getInputLogs().size())

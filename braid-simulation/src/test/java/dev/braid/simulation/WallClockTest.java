@@ -66,9 +66,14 @@ class WallClockTest {
   }
 
   @Test
-  void coordinatorClocksThatAreSetBackDoNotDelayCompleteThrough() {
+  void coordinatorClocksThatAreSetBackDelayCompleteThroughUntilTheyAreCorrected() {
     job.produceKeyEvents(1);
     shiftCoordinatorClocks(-HOUR_MILLIS, 3);
+    assertThat(readCompleteThroughAgeMillis()).isBetween(0L, HOUR_MILLIS + 2000);
+    job.produceKeyEvents(1);
+    job.readUntilKeyIsCurrent();
+
+    shiftCoordinatorClocks(HOUR_MILLIS, 3);
 
     assertThat(readCompleteThroughAgeMillis()).isBetween(0L, 2000L);
     job.assertConverges();

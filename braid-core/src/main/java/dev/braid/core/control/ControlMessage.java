@@ -39,14 +39,11 @@ public sealed interface ControlMessage {
    * @param generations the generation of every coordinator slot, as far as the sender knows
    * @param receivedReportSequence the sender has every task report up to this number
    * @param wallMillis the sender's wall clock
-   * @param confirmedWallMillis the heartbeats' confirmed time plus the time since, or 0 if it is
-   *     unknown or not needed
    */
   record Grant(
       Heartbeat heartbeat,
       int slot,
       long wallMillis,
-      long confirmedWallMillis,
       List<Integer> generations,
       long stateVersion,
       long receivedReportSequence,

@@ -56,19 +56,13 @@ public final class MessageCodec {
                 heartbeat.health().writeTo(writer);
                 writer.writeBoolean(heartbeat.lease().wasValid());
                 FieldCodec.writeIntegers(writer, heartbeat.lease().generations());
-                writer.writeVarLong(heartbeat.lease().confirmedWallMillis());
-                writer.writeBoolean(heartbeat.lease().hasUnheardSlot());
                 writeHeartbeat(writer, heartbeat);
               },
               reader ->
                   readHeartbeat(
                       reader,
                       WorkerHealth.readFrom(reader),
-                      new LeaseStatus(
-                          reader.readBoolean(),
-                          FieldCodec.readIntegers(reader),
-                          reader.readVarLong(),
-                          reader.readBoolean()))),
+                      new LeaseStatus(reader.readBoolean(), FieldCodec.readIntegers(reader)))),
           new Format<>(Grant.class, MessageCodec::writeGrant, MessageCodec::readGrant),
           new Format<>(
               JoinRequest.class,
@@ -252,13 +246,8 @@ public final class MessageCodec {
 
   private static void writeGrant(ByteWriter writer, Grant grant) {
     writeHeartbeat(writer, grant.heartbeat());
-    // Most grants have no confirmed time, so the slot's lowest bit says whether it follows.
-    boolean hasConfirmedTime = grant.confirmedWallMillis() != 0;
-    writer.writeVarLong(2L * grant.slot() + (hasConfirmedTime ? 1 : 0));
+    writer.writeVarLong(grant.slot());
     writer.writeSignedVarLong(grant.wallMillis());
-    if (hasConfirmedTime) {
-      writer.writeVarLong(grant.confirmedWallMillis());
-    }
     FieldCodec.writeIntegers(writer, grant.generations());
     writer.writeVarLong(grant.stateVersion());
     writer.writeVarLong(grant.receivedReportSequence());
@@ -268,12 +257,10 @@ public final class MessageCodec {
 
   private static Grant readGrant(ByteReader reader) {
     Heartbeat heartbeat = readHeartbeat(reader, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN);
-    int slotAndFlag = reader.readVarInt();
     return new Grant(
         heartbeat,
-        slotAndFlag / 2,
+        reader.readVarInt(),
         reader.readSignedVarLong(),
-        slotAndFlag % 2 == 0 ? 0 : reader.readVarLong(),
         FieldCodec.readIntegers(reader),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -84,7 +84,6 @@ public final class Coordinator {
   private final ReportTable reports;
   private final StatusRelay statusRelay;
   private final ReportRelay reportRelay;
-  private final ConfirmedClock confirmedClock;
   private final PreloadTable preloads = new PreloadTable();
   private final RecoveryLog recoveries;
   private final ShutdownTracker shutdown;
@@ -153,7 +152,6 @@ public final class Coordinator {
     reports = new ReportTable(clock);
     statusRelay = new StatusRelay(messenger, peers, detector);
     reportRelay = new ReportRelay(messenger, detector, reports);
-    confirmedClock = new ConfirmedClock(clock);
     recoveries = new RecoveryLog(clock, detector, reports);
     deletionChecks = new DeletionChecks(clock);
     shutdown = new ShutdownTracker(clock, replica, peers, detector, reports, deletionChecks);
@@ -547,7 +545,6 @@ public final class Coordinator {
       return;
     }
 
-    confirmedClock.recordConfirmedTime(heartbeat.lease().confirmedWallMillis());
     grants.recordGrant(sessionId, clock.getNanos());
     if (heartbeat.lease().knowsGeneration(membership.getSlot(), membership.getGeneration())) {
       grants.recordInformedSession(sessionId, clock.getNanos());
@@ -558,7 +555,6 @@ public final class Coordinator {
             heartbeat,
             membership.getSlot(),
             clock.getWallMillis(),
-            confirmedClock.getGrantMillis(heartbeat.lease()),
             membership.getGenerations(),
             state.getVersion(),
             reports.getReceivedSequence(sessionId),

@@ -10,15 +10,9 @@ public interface Lease {
 
   /**
    * Returns the worker's wall time, or the coordinators' if a majority of their clocks cannot have
-   * reached it. So no single clock puts it into the future. A coordinator's clock that is set back
-   * does not lower it. It is zero until a majority has granted.
+   * reached it. So no single clock puts it into the future, and it falls with those clocks. It is
+   * zero unless a majority has granted recently. It bounds {@code complete_through} and expiry
+   * (R13).
    */
   long getConfirmedWallMillis();
-
-  /**
-   * Returns a time that the current wall clocks of the worker and of a majority of the coordinators
-   * have reached, or zero (R13). Unlike {@link #getConfirmedWallMillis}, it falls with those
-   * clocks.
-   */
-  long getExpiryLimitMillis();
 }

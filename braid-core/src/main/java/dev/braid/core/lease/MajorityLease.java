@@ -37,7 +37,7 @@ public final class MajorityLease implements Lease {
 
   public MajorityLease(Clock clock, long leaseNanos, int coordinatorCount) {
     this.clock = clock;
-    coordinatorClocks = new CoordinatorClocks(clock, coordinatorCount);
+    coordinatorClocks = new CoordinatorClocks(clock, coordinatorCount, leaseNanos);
     validityNanos = leaseNanos / 100 * (100 - DRIFT_MARGIN_PERCENT);
     validityMillis = TimeUnit.NANOSECONDS.toMillis(validityNanos);
     generations = new int[coordinatorCount];
@@ -68,23 +68,11 @@ public final class MajorityLease implements Lease {
     return coordinatorClocks.getConfirmedWallMillis();
   }
 
-  @Override
-  public long getExpiryLimitMillis() {
-    return coordinatorClocks.getExpiryLimitMillis();
-  }
-
   /**
-   * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime},
-   * and the confirmed time that it had then, or 0.
+   * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime}.
    */
-  public void recordCoordinatorTime(
-      int slot, long wallMillis, long confirmedWallMillis, SendTime sendTime) {
-    coordinatorClocks.recordReading(slot, wallMillis, confirmedWallMillis, sendTime.nanos());
-  }
-
-  /** Takes the bound on the confirmed time from the {@code previous} session of this process. */
-  public void inheritTimeBound(MajorityLease previous) {
-    coordinatorClocks.inheritTimeBound(previous.coordinatorClocks);
+  public void recordCoordinatorTime(int slot, long wallMillis, SendTime sendTime) {
+    coordinatorClocks.recordReading(slot, wallMillis, sendTime.nanos());
   }
 
   /**
@@ -115,11 +103,7 @@ public final class MajorityLease implements Lease {
   /** Returns the status for the next heartbeat. Call it on the thread that records grants. */
   public LeaseStatus pollStatus() {
     LeaseStatus status =
-        new LeaseStatus(
-            wasValid || isValid(),
-            Arrays.stream(generations).boxed().toList(),
-            coordinatorClocks.computeLowerBoundMillis(),
-            coordinatorClocks.countUnheardSlots() > 0);
+        new LeaseStatus(wasValid || isValid(), Arrays.stream(generations).boxed().toList());
     wasValid = false;
     return status;
   }

@@ -178,7 +178,7 @@ final class PartitionMonitor {
         return Clock.NEVER;
       }
       long wallMillis = context.getLease().getConfirmedWallMillis();
-      long[] eventMillis = clocks.advanceTimes(context.getLease().getExpiryLimitMillis());
+      long[] eventMillis = clocks.advanceTimes(wallMillis);
       TruncationCheck check = chooseCheck();
       isCheckPending = hasPendingGapCheck();
       input.requestOffsetsAndEpochEnd(

@@ -69,11 +69,6 @@ public final class WarmUpJob implements WarmUp {
         public long getConfirmedWallMillis() {
           return 1;
         }
-
-        @Override
-        public long getExpiryLimitMillis() {
-          return 1;
-        }
       };
 
   private enum Phase {

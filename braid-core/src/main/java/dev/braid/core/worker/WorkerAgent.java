@@ -72,7 +72,6 @@ public final class WorkerAgent {
   private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile @Nullable Session session;
-  private @Nullable MajorityLease previousLease;
   private boolean hasNewAssignments;
   private boolean isDrained;
 
@@ -279,10 +278,7 @@ public final class WorkerAgent {
       return;
     }
     boolean hasHadLease = current.lease().isGrantedAfter(Long.MIN_VALUE);
-    current
-        .lease()
-        .recordCoordinatorTime(
-            grant.slot(), grant.wallMillis(), grant.confirmedWallMillis(), heartbeat.sendTime());
+    current.lease().recordCoordinatorTime(grant.slot(), grant.wallMillis(), heartbeat.sendTime());
     current.lease().recordGrant(grant.slot(), grant.generations(), heartbeat.sendTime());
     if (!hasHadLease && current.lease().isValid()) {
       // A session gets tasks only once it has reported a lease.
@@ -370,10 +366,6 @@ public final class WorkerAgent {
     MajorityLease lease =
         new MajorityLease(
             environment.clock(), registration.leaseNanos(), state.getHeader().coordinatorCount());
-    if (previousLease != null) {
-      lease.inheritTimeBound(previousLease);
-    }
-    previousLease = lease;
     session = new Session(sessionId, lease, new SessionTasks(sessionId));
     sentReportSequence = 0;
     nextHeartbeatNanos = 0;

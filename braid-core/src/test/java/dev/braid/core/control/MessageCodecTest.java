@@ -102,7 +102,7 @@ class MessageCodecTest {
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(
                         new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))),
-            new LeaseStatus(true, List.of(0, 3, 1), 1_799_238_000_000L, true));
+            new LeaseStatus(true, List.of(0, 3, 1)));
     ControlMessage.PeerStatus status =
         new ControlMessage.PeerStatus(
             1,
@@ -121,7 +121,6 @@ class MessageCodecTest {
             new ControlMessage.Heartbeat(
                 9, heartbeat.sendTime(), 3, 4, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN),
             2,
-            1_799_238_000_123L,
             1_799_238_000_123L,
             List.of(0, 4, 1),
             5,

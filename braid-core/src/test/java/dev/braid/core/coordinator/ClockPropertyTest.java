@@ -22,7 +22,6 @@ class ClockPropertyTest {
   private final List<String> history = new ArrayList<>();
   private TestCluster cluster;
   private long startWallMillis;
-  private long minWorkerErrorHours;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 100);
@@ -30,7 +29,7 @@ class ClockPropertyTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void timesStayWithinTheirBounds(int seed) {
+  void timeIsTheLowerOfTheWorkersAndALiveMajoritys(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     cluster = TestCluster.startWithJob(1 + 2 * random.nextInt(3), 1 + random.nextInt(2));
     startWallMillis = cluster.workers.get(0).wallOffsetMillis;
@@ -58,7 +57,6 @@ class ClockPropertyTest {
       cluster.startWorker(index);
     }
     setClockError(cluster.workers.get(index), errorHours);
-    minWorkerErrorHours = Math.min(minWorkerErrorHours, errorHours);
   }
 
   private void injectCoordinatorFault(SplittableRandom random, int errorHours) {
@@ -79,16 +77,11 @@ class ClockPropertyTest {
   private void assertBounds(TestWorker worker) {
     Lease lease = worker.epochs.get(0).lease;
     long workerHours = computeErrorHours(worker.getWallMillis());
-    long majorityHours = computeMajorityErrorHours(cluster.coordinators.stream());
     long liveMajorityHours =
         computeMajorityErrorHours(cluster.coordinators.stream().filter(each -> each.isAlive));
 
     assertThat(computeErrorHours(lease.getConfirmedWallMillis()))
-        .as("error of complete_through after %s", history)
-        .isBetween(minWorkerErrorHours, Math.min(workerHours, Math.max(0, majorityHours)))
-        .isGreaterThanOrEqualTo(Math.min(workerHours, liveMajorityHours));
-    assertThat(computeErrorHours(lease.getExpiryLimitMillis()))
-        .as("error of the expiry limit after %s", history)
+        .as("error of the confirmed time after %s", history)
         .isEqualTo(Math.min(workerHours, liveMajorityHours));
   }
 

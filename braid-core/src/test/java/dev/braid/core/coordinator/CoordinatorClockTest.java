@@ -19,28 +19,28 @@ class CoordinatorClockTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void coordinatorClocksThatAreSetBackLowerNoTime(int coordinatorCount) {
+  void coordinatorClocksThatAreSetBackLowerTheTimeUntilTheyAreCorrected(int coordinatorCount) {
     startCluster(coordinatorCount);
 
     shiftCoordinatorClocks(-HOUR_MILLIS);
 
-    for (int round = 0; round < 400; round++) {
-      long previousMillis = getConfirmedMillis();
-      cluster.runFor(250);
-      assertThat(getConfirmedMillis()).isGreaterThan(previousMillis);
-    }
+    cluster.runFor(500);
+    assertTimeError(-HOUR_MILLIS);
     restartWorker();
+    assertTimeError(-HOUR_MILLIS);
+    shiftCoordinatorClocks(HOUR_MILLIS);
+    cluster.runFor(500);
     assertTimeIsCorrect();
   }
 
   @Test
-  void onlyCoordinatorThatRestartsWithAClockThatIsBehindLowersNoTime() {
+  void onlyCoordinatorThatRestartsWithAClockThatIsBehindLowersTheTime() {
     startCluster(1);
 
     cluster.restartCoordinator(0).wallOffsetMillis -= HOUR_MILLIS;
     cluster.runFor(20_000);
 
-    assertTimeIsCorrect();
+    assertTimeError(-HOUR_MILLIS);
   }
 
   @ParameterizedTest
@@ -91,7 +91,7 @@ class CoordinatorClockTest {
 
     restartWorker(HOUR_MILLIS);
 
-    assertExpiryLimitIsCorrect();
+    assertTimeIsCorrect();
   }
 
   @Test
@@ -101,7 +101,7 @@ class CoordinatorClockTest {
     cluster.killProcess(cluster.coordinators.get(1));
     cluster.runFor(6000);
 
-    assertExpiryLimitIsCorrect();
+    assertTimeIsCorrect();
   }
 
   @Test
@@ -114,7 +114,6 @@ class CoordinatorClockTest {
         .forEach(coordinator -> coordinator.wallOffsetMillis -= HOUR_MILLIS);
     cluster.runFor(6000);
 
-    assertExpiryLimitIsCorrect();
     assertTimeIsCorrect();
   }
 
@@ -134,7 +133,7 @@ class CoordinatorClockTest {
   }
 
   @Test
-  void workerKeepsTheConfirmedTimeAcrossItsSessions() {
+  void correctionLowersTheTimeOfAWorkerInItsSecondSession() {
     startCluster(1);
     restartWorker(HOUR_MILLIS);
     TestWorker replacement = cluster.startWorker(1);
@@ -179,7 +178,7 @@ class CoordinatorClockTest {
   }
 
   @Test
-  void oneSurvivingCoordinatorKeepsTheConfirmedTime() {
+  void correctionLowersTheTimeOfAWorkerThatFirstHeardOnlyWrongClocks() {
     startCluster(3);
     cluster.killProcess(cluster.workers.get(0));
     for (int slot = 0; slot < 2; slot++) {
@@ -199,25 +198,7 @@ class CoordinatorClockTest {
   }
 
   @Test
-  void oneClockThatIsBehindAtTheFirstGrantsDoesNotSetTheConfirmedTime() {
-    startCluster(3);
-    cluster.killProcess(cluster.workers.get(0));
-    cluster.killProcess(cluster.coordinators.get(2));
-    cluster.runFor(100);
-    cluster.restartCoordinator(0).wallOffsetMillis = getTrueMillis();
-    cluster.restartCoordinator(1).wallOffsetMillis = getTrueMillis() - HOUR_MILLIS;
-    restartWorker();
-    cluster.restartCoordinator(2).wallOffsetMillis = getTrueMillis();
-    cluster.runFor(10_000);
-
-    cluster.killProcess(cluster.coordinators.get(2));
-    restartWorker();
-
-    assertTimeIsCorrect();
-  }
-
-  @Test
-  void coordinatorThatStartedBehindAndFallsBehindAgainLowersNoTime() {
+  void coordinatorThatStartedBehindAndFallsBehindAgainLowersTheTime() {
     startCluster(1);
     cluster.killProcess(cluster.workers.get(0));
     cluster.runFor(100);
@@ -230,10 +211,7 @@ class CoordinatorClockTest {
     shiftCoordinatorClocks(-HOUR_MILLIS);
     cluster.runFor(6000);
 
-    expectFailure(
-        "`complete_through` lags if clocks fall behind a second time",
-        "to be between",
-        this::assertTimeIsCorrect);
+    assertTimeError(-HOUR_MILLIS);
   }
 
   @Test
@@ -247,51 +225,24 @@ class CoordinatorClockTest {
     shiftCoordinatorClocks(-HOUR_MILLIS);
     cluster.runFor(6000);
 
-    assertExpiryLimitIsCorrect();
-    expectFailure(
-        "`complete_through` stays ahead until the worker's clock is corrected too",
-        "to be between",
-        this::assertTimeIsCorrect);
+    assertTimeIsCorrect();
   }
 
   @Test
-  void oneClockThatIsBehindDelaysExpiryWhileAnotherCoordinatorIsDown() {
+  void oneClockThatIsBehindLowersTheTimeWhileAnotherCoordinatorIsDown() {
     startCluster(3);
     cluster.coordinators.get(1).wallOffsetMillis -= HOUR_MILLIS;
     cluster.runFor(6000);
-    assertExpiryLimitIsCorrect();
+    assertTimeIsCorrect();
 
     cluster.killProcess(cluster.coordinators.get(2));
     cluster.runFor(6000);
 
-    assertTimeIsCorrect();
+    assertTimeError(-HOUR_MILLIS);
     expectFailure(
-        "Windows expire late while coordinators' clocks are behind",
+        "`complete_through` and expiry lag while coordinators' clocks are behind",
         "to be between",
-        this::assertExpiryLimitIsCorrect);
-  }
-
-  @Test
-  void coordinatorThatRestartsBehindTogetherWithTheWorkerLowersNoTime() {
-    startCluster(3);
-    cluster.killProcess(cluster.coordinators.get(2));
-
-    cluster.restartCoordinator(1).wallOffsetMillis -= HOUR_MILLIS;
-    restartWorker();
-
-    assertTimeIsCorrect();
-  }
-
-  @Test
-  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
-    startCluster(3);
-    cluster.restartCoordinator(1).wallOffsetMillis -= HOUR_MILLIS;
-    cluster.killProcess(cluster.coordinators.get(2));
-    cluster.runFor(5000);
-
-    restartWorker();
-
-    assertTimeIsCorrect();
+        this::assertTimeIsCorrect);
   }
 
   @Test
@@ -335,11 +286,6 @@ class CoordinatorClockTest {
     restartWorker(HOUR_MILLIS);
   }
 
-  private void assertExpiryLimitIsCorrect() {
-    assertThat(cluster.workers.get(0).epochs.get(0).lease.getExpiryLimitMillis() - getTrueMillis())
-        .isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
-  }
-
   private void shiftCoordinatorClocks(long millis) {
     cluster.coordinators.forEach(coordinator -> coordinator.wallOffsetMillis += millis);
   }
@@ -366,7 +312,11 @@ class CoordinatorClockTest {
   }
 
   private void assertTimeIsCorrect() {
-    assertThat(getConfirmedMillis() - getTrueMillis())
+    assertTimeError(0);
+  }
+
+  private void assertTimeError(long expectedMillis) {
+    assertThat(getConfirmedMillis() - getTrueMillis() - expectedMillis)
         .isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
   }
 

@@ -236,11 +236,6 @@ class ReadRetryTest {
     }
 
     @Override
-    public long getExpiryLimitMillis() {
-      return 1;
-    }
-
-    @Override
     public long getConfirmedWallMillis() {
       return 1;
     }

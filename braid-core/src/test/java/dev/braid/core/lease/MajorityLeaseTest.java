@@ -1,6 +1,5 @@
 package dev.braid.core.lease;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Clock;
@@ -28,16 +27,6 @@ class MajorityLeaseTest {
   private final MajorityLease lease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 3);
 
   @Test
-  void oneClockThatIsBehindLowersNoTimeWhileAnotherCoordinatorIsDown() {
-    wallMillis = 7_200_000;
-    lease.recordCoordinatorTime(
-        0, 7_200_000, /* confirmedWallMillis= */ 7_200_000, SendTime.readClock(clock));
-    recordCoordinatorTimes(lease, 7_200_000, 3_600_000);
-
-    assertThat(lease.getConfirmedWallMillis()).isEqualTo(wallMillis);
-  }
-
-  @Test
   void majorityLowersTheTimeWhileAnotherCoordinatorIsDown() {
     wallMillis = 7_200_000;
     recordCoordinatorTimes(lease, 3_600_000, 3_600_000);
@@ -54,15 +43,25 @@ class MajorityLeaseTest {
   }
 
   @Test
-  void clockOfTheOnlyCoordinatorLowersNoTime() {
+  void clockOfTheOnlyCoordinatorLowersTheTime() {
     MajorityLease singleLease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(1), 1);
     wallMillis = 7_200_000;
     recordCoordinatorTimes(singleLease, 3_600_000);
 
-    expectFailure(
-        "`complete_through` lags if all nodes start while most coordinators' clocks are behind",
-        "to be greater than or equal to",
-        () -> assertThat(singleLease.getConfirmedWallMillis()).isGreaterThanOrEqualTo(wallMillis));
+    assertThat(singleLease.getConfirmedWallMillis()).isBetween(3_599_990L, 3_600_000L);
+  }
+
+  @Test
+  void validLeaseThatOutlastsTheUsualReadingsHasATime() {
+    MajorityLease longLease = new MajorityLease(clock, TimeUnit.SECONDS.toNanos(20), 3);
+    wallMillis = 3_600_000;
+    recordCoordinatorTimes(longLease, wallMillis, wallMillis);
+
+    nanos += TimeUnit.SECONDS.toNanos(10);
+    wallMillis += 10_000;
+    recordCoordinatorTimes(longLease, wallMillis);
+
+    assertThat(longLease.getConfirmedWallMillis()).isEqualTo(wallMillis);
   }
 
   @Test
@@ -150,7 +149,7 @@ class MajorityLeaseTest {
 
   private void recordCoordinatorTimes(MajorityLease target, long... millisBySlot) {
     for (int slot = 0; slot < millisBySlot.length; slot++) {
-      target.recordCoordinatorTime(slot, millisBySlot[slot], 0, SendTime.readClock(clock));
+      target.recordCoordinatorTime(slot, millisBySlot[slot], SendTime.readClock(clock));
     }
   }
 

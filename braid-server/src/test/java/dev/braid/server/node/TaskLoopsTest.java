@@ -210,11 +210,6 @@ class TaskLoopsTest {
     public long getConfirmedWallMillis() {
       return 1;
     }
-
-    @Override
-    public long getExpiryLimitMillis() {
-      return getConfirmedWallMillis();
-    }
   }
 
   private record Placement(JobTopology topology) implements JobPlacement {

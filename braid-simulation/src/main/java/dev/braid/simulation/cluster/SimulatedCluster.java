@@ -7,21 +7,18 @@ import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
-import dev.braid.simulation.runtime.SimulatedClock;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.storage.SimulatedDisk;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,11 +36,6 @@ public final class SimulatedCluster {
   private final Map<String, CoordinatorProcess> replacedCoordinators = new LinkedHashMap<>();
 
   private final Set<String> contestedMachines = new HashSet<>();
-
-  /**
-   * For each process that was ever started, how far its clock's faults can lower a confirmed time.
-   */
-  private final List<LongSupplier> confirmedTimeErrors = new ArrayList<>();
 
   private long maxWallErrorMillis;
   private int identityCount;
@@ -214,17 +206,6 @@ public final class SimulatedCluster {
     return times[(times.length - 1) / 2];
   }
 
-  /**
-   * Returns a time that the coordinators must confirm, however far their wall clocks were set back.
-   */
-  public long computeMinConfirmedMillis() {
-    long driftMillis =
-        (long) (shape.maxClockDrift() * TimeUnit.NANOSECONDS.toMillis(context.getNanos()));
-    long errorMillis = confirmedTimeErrors.stream().mapToLong(LongSupplier::getAsLong).sum();
-    return Math.max(
-        getCoordinatorWallMillis(), context.getWallMillis() - driftMillis - errorMillis);
-  }
-
   /** Returns whether {@link #getCoordinatorWallMillis} is ahead by more than drift explains. */
   public boolean areCoordinatorClocksAhead() {
     return getCoordinatorWallMillis() - context.getWallMillis()
@@ -317,10 +298,6 @@ public final class SimulatedCluster {
     double clockRate = 1 + adverseDrift * context.random().chooseDouble(1, 1, 1, 1, 0.3, -1);
     SimulatedProcess process = new SimulatedProcess(context, machine, clockRate);
     process.addCrashListener(() -> recordWallError(process));
-    SimulatedClock clock = process.getClock();
-    boolean isWorker = listWorkerMachines().contains(machine);
-    confirmedTimeErrors.add(
-        () -> clock.getFrozenMillis() + (isWorker ? clock.getShiftSumMillis() : 0));
     context.trace().recordEvent(machine, "started with clock rate " + clockRate);
     return process;
   }

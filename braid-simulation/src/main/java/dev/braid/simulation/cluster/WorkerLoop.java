@@ -60,11 +60,6 @@ public final class WorkerLoop {
     public long getConfirmedWallMillis() {
       return lease.getConfirmedWallMillis();
     }
-
-    @Override
-    public long getExpiryLimitMillis() {
-      return lease.getExpiryLimitMillis();
-    }
   }
 
   private final SimulatedCluster cluster;

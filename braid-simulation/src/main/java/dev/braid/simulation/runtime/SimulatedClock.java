@@ -12,7 +12,6 @@ public final class SimulatedClock implements Clock {
   private long frozenNanos;
   private long frozenUntilNanos;
   private long wallOffsetMillis;
-  private long shiftSumMillis;
   private long maxWallErrorMillis;
 
   /** Creates a clock that advances by {@code rate} seconds in each true second. */
@@ -48,17 +47,7 @@ public final class SimulatedClock implements Clock {
   public void shiftWallClock(long millis) {
     maxWallErrorMillis = getMaxWallErrorMillis();
     wallOffsetMillis += millis;
-    shiftSumMillis += Math.abs(millis);
     maxWallErrorMillis = getMaxWallErrorMillis();
-  }
-
-  /** Returns the total size of all shifts of the wall clock, in either direction. */
-  public long getShiftSumMillis() {
-    return shiftSumMillis;
-  }
-
-  public long getFrozenMillis() {
-    return frozenNanos / MILLISECOND;
   }
 
   /** Returns how far the wall clock is ahead of the true time. */
