@@ -7,21 +7,41 @@ import dev.braid.core.plan.InputRules;
  *
  * @param switchOffset the first offset under {@code laterRules}. It is {@link #PENDING_OFFSET}
  *     until the switch is stored.
+ * @param formerSwitchOffset the offset of an earlier release's switch from {@link InputRules#V2} to
+ *     {@code earlierRules}, or 0
  */
-public record PartitionRules(long switchOffset, InputRules earlierRules, InputRules laterRules) {
+public record PartitionRules(
+    long switchOffset, InputRules earlierRules, InputRules laterRules, long formerSwitchOffset) {
   public static final long PENDING_OFFSET = Long.MAX_VALUE;
 
   /** {@code topology} is that of {@linkplain JobTopology#selectGroup one group}. */
   public static PartitionRules of(JobTopology topology, int partition) {
-    PartitionRules rules = topology.ruleSwitches().getRules(TaskId.ofSource(partition));
-    // No job with a timestamp unit was created under V1, so a source needs at most one switch.
-    return topology.plan().misreadsCompactDates()
-        ? new PartitionRules(rules.switchOffset, InputRules.V2, InputRules.V3)
-        : rules;
+    TaskId source = TaskId.ofSource(partition);
+    PartitionRules rules = topology.ruleSwitches().getRules(source);
+    // No job with a timestamp unit was created under V1.
+    if (!topology.plan().appliesUnitToCompactDates()) {
+      return rules;
+    }
+    return new PartitionRules(
+        rules.switchOffset,
+        topology.plan().misreadsCompactDates() ? InputRules.V3 : InputRules.V2,
+        InputRules.V3_1,
+        topology.ruleSwitches().formerOffsets().getOrDefault(source.pack(), 0L));
   }
 
   public InputRules getRules(long offset) {
-    return offset < switchOffset ? earlierRules : laterRules;
+    if (offset >= switchOffset) {
+      return laterRules;
+    }
+    return offset < formerSwitchOffset ? InputRules.V2 : earlierRules;
+  }
+
+  /** Returns the first offset after {@code offset} that may have other rules. */
+  public long findNextSwitch(long offset) {
+    if (offset >= switchOffset) {
+      return Long.MAX_VALUE;
+    }
+    return offset < formerSwitchOffset ? Math.min(formerSwitchOffset, switchOffset) : switchOffset;
   }
 
   public boolean isSwitchPending() {

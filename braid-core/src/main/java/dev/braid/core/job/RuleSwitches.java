@@ -1,6 +1,10 @@
 package dev.braid.core.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.plan.InputRules;
+import dev.braid.core.plan.JobPlan;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +16,23 @@ import java.util.TreeMap;
  *
  * @param offsets the {@link PartitionRules#switchOffset} of each such source, by {@link
  *     TaskId#pack}. Any other source applies the current rules to all offsets.
+ * @param formerOffsets the {@link PartitionRules#formerSwitchOffset} of each source that switches
+ *     to {@link InputRules#V3_1}
  */
-public record RuleSwitches(Map<Integer, Long> offsets) {
+public record RuleSwitches(
+    Map<Integer, Long> offsets,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> formerOffsets) {
   public static final RuleSwitches NONE = new RuleSwitches(Map.of());
 
-  /** Sorts {@code offsets}, so that equal values have the same stored form. */
+  /** Sorts the maps, so that equal values have the same stored form. */
   public RuleSwitches {
     offsets = Collections.unmodifiableMap(new TreeMap<>(offsets));
+    formerOffsets = Collections.unmodifiableMap(new TreeMap<>(formerOffsets));
+  }
+
+  public RuleSwitches(Map<Integer, Long> offsets) {
+    this(offsets, Map.of());
   }
 
   /** Returns a pending switch for each source of a job. */
@@ -32,34 +46,49 @@ public record RuleSwitches(Map<Integer, Long> offsets) {
     return new RuleSwitches(offsets);
   }
 
-  /** Only {@link PartitionRules#of} also knows whether the source's switch is that to V3. */
+  /** Only {@link PartitionRules#of} also knows whether the source's switch is that to V3_1. */
   public PartitionRules getRules(TaskId source) {
     return new PartitionRules(
-        offsets.getOrDefault(source.pack(), 0L), InputRules.V1, InputRules.V2);
+        offsets.getOrDefault(source.pack(), 0L), InputRules.V1, InputRules.V2, 0);
   }
 
-  /** Returns {@code job} with pending switches for the groups that need V3 and have none yet. */
+  /**
+   * Returns {@code job} with pending switches for the groups that need V3_1 and have none yet. A
+   * switch to V3 that an earlier release has stored becomes the former one.
+   */
   public static JobTopology addCompactDateSwitches(JobTopology job) {
     Map<Integer, Long> offsets = new TreeMap<>(job.ruleSwitches().offsets);
+    Map<Integer, Long> formerOffsets = new TreeMap<>(job.ruleSwitches().formerOffsets);
     for (int group = 0; group < job.countGroups(); group++) {
-      if (job.selectGroup(group).plan().misreadsCompactDates()
-          && !offsets.containsKey(TaskId.ofSource(group, 0).pack())) {
-        for (int partition = 0; partition < job.input().startOffsets().size(); partition++) {
-          offsets.put(TaskId.ofSource(group, partition).pack(), PartitionRules.PENDING_OFFSET);
-        }
+      JobPlan plan = job.selectGroup(group).plan();
+      int firstSource = TaskId.ofSource(group, 0).pack();
+      if (!plan.appliesUnitToCompactDates() || formerOffsets.containsKey(firstSource)) {
+        continue;
+      }
+      // A partition that was added after the switch to V3 has no entry, and has had V3 throughout.
+      boolean lacksV3 = plan.misreadsCompactDates() && !offsets.containsKey(firstSource);
+      for (int partition = 0; partition < job.input().startOffsets().size(); partition++) {
+        int source = TaskId.ofSource(group, partition).pack();
+        formerOffsets.put(
+            source, offsets.getOrDefault(source, lacksV3 ? PartitionRules.PENDING_OFFSET : 0));
+        offsets.put(source, PartitionRules.PENDING_OFFSET);
       }
     }
-    return job.withRuleSwitches(new RuleSwitches(offsets));
+    return job.withRuleSwitches(new RuleSwitches(offsets, formerOffsets));
   }
 
   public RuleSwitches withSwitches(List<SwitchProposal> proposals) {
     Map<Integer, Long> updated = new TreeMap<>(offsets);
     proposals.forEach(proposal -> updated.put(proposal.source().pack(), proposal.switchOffset()));
-    return new RuleSwitches(updated);
+    return new RuleSwitches(updated, formerOffsets);
   }
 
   /** Returns the switches of one group's sources, as those of group 0. */
   RuleSwitches selectGroup(int group) {
+    return new RuleSwitches(selectOffsets(offsets, group), selectOffsets(formerOffsets, group));
+  }
+
+  private static Map<Integer, Long> selectOffsets(Map<Integer, Long> offsets, int group) {
     Map<Integer, Long> selected = new TreeMap<>();
     offsets.forEach(
         (packedSource, offset) -> {
@@ -68,6 +97,6 @@ public record RuleSwitches(Map<Integer, Long> offsets) {
             selected.put(TaskId.ofSource(source.index()).pack(), offset);
           }
         });
-    return new RuleSwitches(selected);
+    return selected;
   }
 }

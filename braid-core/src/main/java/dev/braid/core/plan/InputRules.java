@@ -17,6 +17,12 @@ public enum InputRules {
    * takes precedence over a stated timestamp unit also in the views of earlier language versions.
    */
   V3,
+  /**
+   * {@link #V3}, except that a TIMESTAMP column reads a compact date in quotes as that date under
+   * every stated unit. It is the part of {@link #V4} that rejects no further record, so stored
+   * views switch to it.
+   */
+  V3_1,
   /** {@link #V3}, except that a compact date or a doubtful number is never an epoch number. */
   V4;
 

@@ -24,14 +24,25 @@ public record JobPlan(
     this(source, views, sinks, List.of());
   }
 
-  /** Returns whether {@link InputRules#V2} can read a compact date as an epoch number. */
+  /**
+   * Returns whether {@link InputRules#V2} can read a compact date of 14 digits as an epoch number.
+   */
   public boolean misreadsCompactDates() {
     TimestampUnit unit = source.timestampUnit();
     return !prefersCompactDates()
-        && !source.strictTypes()
+        && appliesUnitToCompactDates()
         && unit != null
-        && unit.getMillisExponent() >= 0
-        && source.columns().stream().anyMatch(column -> column.type() == ColumnType.TIMESTAMP);
+        && unit.getMillisExponent() >= 0;
+  }
+
+  /**
+   * Returns whether the rules before {@link InputRules#V3_1} read "20270106" as an epoch number.
+   */
+  public boolean appliesUnitToCompactDates() {
+    return source.timestampUnit() != null
+        && !source.strictTypes()
+        && source.columns().stream().anyMatch(column -> column.type() == ColumnType.TIMESTAMP)
+        && selectRules(InputRules.V2) != InputRules.V4;
   }
 
   /** Returns whether a string such as "20270106122000" is a date in spite of a stated unit. */

@@ -115,6 +115,12 @@ final class FieldConverter {
           ? null
           : describeFailure(field, "is TIMESTAMP, but got " + invalidNumber);
     }
+    if (rules == InputRules.V3_1
+        && actual == JsonType.STRING
+        && parseEpochNumber(field)
+        && field.epochReader.readTime(field.value, timestampUnit, /* isString= */ true) == null) {
+      return null;
+    }
     if (actual == JsonType.STRING) {
       return convertTimestampText(field);
     }

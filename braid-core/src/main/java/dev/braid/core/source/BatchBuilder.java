@@ -170,9 +170,7 @@ final class BatchBuilder implements DeltaConsumer {
     long block = position / blockSize;
     long blockEnd = (block + 1) * blockSize;
     long stopOffset = Math.min(blockEnd, Math.min(endOffset, records.toOffset()));
-    if (position < rules.switchOffset()) {
-      stopOffset = Math.min(stopOffset, rules.switchOffset());
-    }
+    stopOffset = Math.min(stopOffset, rules.findNextSwitch(position));
     InputRules blockRules = rules.getRules(block * blockSize);
     hotSet =
         gaps.skipUnsplit(position) > position

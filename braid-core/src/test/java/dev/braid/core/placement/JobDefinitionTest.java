@@ -12,9 +12,11 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.RuleSwitches;
+import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.SamplePlans;
@@ -26,12 +28,16 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The input rules that sources derive from a stored definition (R1). */
 class JobDefinitionTest {
   private static final JobPlan MAIN_JOB = SamplePlans.createMainJob();
   private static final String COMPACT_DATE = formatRecord("\"20270106122000\"", "s");
+  private static final String COMPACT_DAY = formatRecord("\"20270106\"", "s");
   private static final String OVERSIZED_SELLER = formatRecord("1", "s".repeat(20_000));
 
   @Test
@@ -49,6 +55,49 @@ class JobDefinitionTest {
     assertThat(listKeys(job, 1, 0, COMPACT_DATE)).isEqualTo(dateKeys);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, SECONDS", "2, MILLISECONDS", "4, MICROSECONDS", "0, NANOSECONDS"})
+  void storedViewReadsACompactDateUnderEveryUnitFromItsSwitchOn(
+      int languageVersion, TimestampUnit unit) {
+    JobTopology upgraded = reloadJob(createJobByTime(languageVersion, unit));
+    assertThat(PartitionRules.of(upgraded, 0).isSwitchPending()).isTrue();
+
+    JobTopology job = reloadJob(storeSwitch(upgraded, 10).withPartitionCount(2));
+
+    List<String> epochKeys = listKeys(job, 0, 0, formatRecord("20270106", "s"));
+    List<String> dateKeys = listKeys(job, 0, 0, formatRecord("\"2027-01-06T00:00:00Z\"", "s"));
+    assertThat(listKeys(job, 0, 9, COMPACT_DAY)).hasSize(1).isEqualTo(epochKeys);
+    assertThat(listKeys(job, 0, 10, COMPACT_DAY)).hasSize(1).isEqualTo(dateKeys);
+    assertThat(listKeys(job, 1, 0, COMPACT_DAY)).isEqualTo(dateKeys);
+    assertThat(listKeys(job, 0, 10, COMPACT_DATE))
+        .isEqualTo(listKeys(job, 0, 0, formatRecord("\"2027-01-06T12:20:00Z\"", "s")));
+    for (String time : List.of("20270106", "\"202701\"", "\"1799238000\"", "\"20271306\"")) {
+      assertThat(listKeys(job, 0, 10, formatRecord(time, "s")))
+          .as("keys of %s", time)
+          .hasSize(1)
+          .isEqualTo(listKeys(job, 0, 9, formatRecord(time, "s")));
+    }
+  }
+
+  @Test
+  void replayKeepsTheSwitchOfAnEarlierRelease() {
+    RuleSwitches switches = new RuleSwitches(Map.of(TaskId.ofSource(0).pack(), 10L));
+
+    JobTopology job =
+        reloadJob(storeSwitch(reloadJob(createJobByTime(0).withRuleSwitches(switches)), 20));
+
+    PartitionRules rules = PartitionRules.of(job, 0);
+    assertThat(LongStream.of(9, 10, 19, 20).mapToObj(rules::getRules))
+        .containsExactly(InputRules.V2, InputRules.V3, InputRules.V3, InputRules.V3_1);
+    assertThat(LongStream.of(9, 10, 20).map(rules::findNextSwitch))
+        .containsExactly(10L, 20L, Long.MAX_VALUE);
+  }
+
+  private static JobTopology storeSwitch(JobTopology job, long offset) {
+    SwitchProposal proposal = new SwitchProposal(job.id(), TaskId.ofSource(0), 1, offset);
+    return job.withRuleSwitches(job.ruleSwitches().withSwitches(List.of(proposal)));
+  }
+
   /** Earlier releases stored this phase after every orderly cancellation. */
   @Test
   void cancelledJobWithoutSinksHasNoUndeliveredRows() {
@@ -61,7 +110,7 @@ class JobDefinitionTest {
 
   @Test
   void currentViewNeedsNoSwitch() {
-    JobTopology job = createJobByTime(ViewPlan.COMPACT_DATE_LANGUAGE_VERSION);
+    JobTopology job = createJobByTime(ViewPlan.V4_RULES_LANGUAGE_VERSION);
 
     assertThat(reloadJob(job).ruleSwitches()).isEqualTo(RuleSwitches.NONE);
   }
@@ -82,13 +131,17 @@ class JobDefinitionTest {
   }
 
   private static JobTopology createUpdatedStrictJob() {
-    JobTopology job = createJob(MAIN_JOB.views().get(0), true);
+    JobTopology job = createJob(MAIN_JOB.views().get(0), true, TimestampUnit.MILLISECONDS);
     JobPlan plan = new JobPlan(job.plan().source(), MAIN_JOB.views(), List.of());
     return PlanChange.comparePlans(job, plan)
         .applyTo(job, new JobUpdate(job, plan, List.of(0L), Map.of()));
   }
 
   private static JobTopology createJobByTime(int languageVersion) {
+    return createJobByTime(languageVersion, TimestampUnit.MILLISECONDS);
+  }
+
+  private static JobTopology createJobByTime(int languageVersion, TimestampUnit unit) {
     ViewPlan sellers = MAIN_JOB.views().get(0);
     KeyColumn time =
         new KeyColumn("ts", ColumnType.TIMESTAMP, new Expression.ColumnReference(0), 0);
@@ -102,10 +155,11 @@ class JobDefinitionTest {
             sellers.outputColumns(),
             null,
             languageVersion),
-        false);
+        false,
+        unit);
   }
 
-  private static JobTopology createJob(ViewPlan view, boolean strictTypes) {
+  private static JobTopology createJob(ViewPlan view, boolean strictTypes, TimestampUnit unit) {
     SourcePlan source =
         new SourcePlan(
             "events",
@@ -114,7 +168,7 @@ class JobDefinitionTest {
             MAIN_JOB.source().columns(),
             strictTypes,
             SourcePlan.EARLIEST,
-            TimestampUnit.MILLISECONDS);
+            unit);
     return new JobTopology(
         1,
         "job",
