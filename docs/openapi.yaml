@@ -610,7 +610,8 @@ components:
         lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
         complete_through: { type: [string, "null"], format: date-time }
         records_read: { $ref: "#/components/schemas/OptionalCount" }
-        rejected_count: { type: integer, format: int64, description: Records that any view has rejected. Each counts once. }
+        rejected_count: { type: [integer, "null"], format: int64, description: Records that any view has rejected. Each counts once. Null if unknown. }
+        rejected_count_lower_bound: { type: integer, format: int64 }
         rejected_count_is_current: { type: boolean }
         expired_count: { $ref: "#/components/schemas/OptionalCount" }
         expiry:
@@ -642,7 +643,8 @@ components:
             properties:
               view: { type: string }
               rejected_count: { type: integer, format: int64 }
-        unmatched_count: { type: integer, format: int64, description: Records with none of the declared fields. }
+        unmatched_count: { type: [integer, "null"], format: int64, description: Records with none of the declared fields. Null if unknown. }
+        unmatched_count_lower_bound: { type: integer, format: int64 }
         warnings:
           description: Only in the reply to a submission or an update. Where a sample of the input does not fit the job.
           type: array

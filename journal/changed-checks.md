@@ -285,3 +285,8 @@ The rebuilds in `ExpiryScheduleTest` that needed `--accept-loss` now assert an e
 `Convergence` measures its age against the majority's clocks. `WallClockTest` and three cases of `CoordinatorClockTest` assert the lag and its end, where they asserted or expected no lag.
 Three further cases there, one in `MajorityLeaseTest` and two scripts tested only the deleted mechanism. `known/one-coordinator-clock-behind` is expected to fail again.
 Every check that the time is not ahead is unchanged, and `ClockPropertyTest` is stricter.
+
+## An unknown `rejected_count`
+
+Three expected failures in `RejectionLedgerTest` and `RejectionHistoryTest`, and `upgrade/upgrade-omits-added-view-rejections`, demanded a total that [no stored state determines](bugs/added-view-rejections.md#what-remains).
+With the same inputs, they now demand null and a true lower bound. `JobDefinitionTest.currentViewNeedsNoSwitch` uses language version 5, since earlier views now need a switch.

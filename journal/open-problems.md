@@ -6,9 +6,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 ## Decoding
 
 - `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
-- The job's `rejected_count` [can omit](bugs/added-view-rejections.md#what-remains) records that only an added view rejected before an upgrade to checkpoint version 4, since the earlier
-  checkpoints do not say which of their records other views rejected too. During that upgrade, a record that only one version of the rules
-  rejects can be counted twice or not at all, if an added view's source reads it before it learns the earlier views' rule switch.
+- The job's `rejected_count` [stays null](bugs/added-view-rejections.md#an-unknown-count-is-null) once an upgrade has left it unknown, even while Kafka has all the input.
 - A stored job keeps the rows that the earlier rules misread, such as windows in 1970. Only a new view reads those records again.
 
 ## Input rules and hot keys

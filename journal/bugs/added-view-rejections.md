@@ -30,7 +30,7 @@ total omitted too, whereas the regression hid records that views were losing now
 
 ## What remains
 
-The total omits the records that only added views rejected before checkpoint version 4. The script is expected to fail, also with `--disjoint`.
+The total omits the records that only added views rejected before checkpoint version 4.
 
 An earlier checkpoint has only its counts and its last 20 rejections, and those can be equal for different overlaps. So no exact fix is possible once Kafka
 has deleted that input.
@@ -40,3 +40,16 @@ added source's count and shared count together must add nothing, and its old rec
 
 - Each source stores its count at the upgrade. Their checkpoints are at different offsets, so shared records between those would count twice, in jobs that are exact today.
 - The earlier source counts the records that no added view rejects. It would have to run the added views' expressions and functions, whose faults would then reach the earlier views.
+
+## An unknown count is null
+
+The true total cannot be derived, but a wrong one need not be reported. A source now also counts its *uncertain* records, which it takes as shared without knowing. While any exist,
+`rejected_count` is null, and the former total is `rejected_count_lower_bound`. `unmatched_count` had the same fault, and has the same fix. These records are uncertain:
+
+- All of a checkpoint before version 4.
+- All of a checkpoint of versions 4 to 6 whose group precedes release 0.4.0, or follows a group that has had a rule switch. Those releases stored their guesses as facts, so only the plan shows them.
+- A record that the two rules of an earlier group's pending switch treat differently. Waiting for that switch would be exact, but would stop the added views while the earlier views' source is down (P3).
+
+**Test.** `RejectionLedgerTest`, `RejectionHistoryTest`, `EarlierGroupsTest.recordThatAPendingSwitchDecidesIsUncertain` and the script.
+
+**Cost.** The second case also makes some totals null that were exact.

@@ -127,10 +127,18 @@ public final class StatusCommand implements Runnable {
   }
 
   private static void printRejections(JsonNode status, PrintWriter output) {
-    long unmatchedCount = status.path("unmatched_count").asLong();
-    if (unmatchedCount > 0) {
+    if (status.path("rejected_count").isNull()) {
       output.println();
-      output.println("Records with none of the declared fields: " + unmatchedCount);
+      output.println("Rejected records: at least " + status.path("rejected_count_lower_bound"));
+    }
+    JsonNode unmatchedCount = status.path("unmatched_count");
+    if (unmatchedCount.isNull() || unmatchedCount.asLong() > 0) {
+      output.println();
+      output.println(
+          "Records with none of the declared fields: "
+              + (unmatchedCount.isNull()
+                  ? "at least " + status.path("unmatched_count_lower_bound")
+                  : unmatchedCount));
     }
     JsonNode views = status.path("view_rejections");
     if (views.findValues("rejected_count").stream().anyMatch(count -> count.asLong() > 0)) {

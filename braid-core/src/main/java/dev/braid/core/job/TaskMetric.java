@@ -22,6 +22,10 @@ public enum TaskMetric {
   SHARED_UNMATCHED_RECORDS(
       true,
       "Those of the unmatched records that a source of earlier views counts too, across epochs."),
+  UNCERTAIN_REJECTED_RECORDS(
+      false, "Those of the shared rejected records that the earlier views may have accepted."),
+  UNCERTAIN_UNMATCHED_RECORDS(
+      false, "Those of the shared unmatched records that the earlier views may have matched."),
   BUFFER_BYTES(false, "Size of the source's output buffer."),
   BUFFER_LIMIT_BYTES(false, "Budget that the output buffers of all the worker's sources share."),
   REPLAYED_BUFFER_BYTES(true, "Delta bytes replayed from the output buffer."),

@@ -8,7 +8,9 @@ import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskStatistics.RejectedRecord;
 import dev.braid.core.metadata.StoredExpiry.WriteTimes;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.record.RejectionCounts;
 import dev.braid.core.routing.HotSetHistory;
@@ -45,21 +47,22 @@ final class LegacyMetadataReader {
 
   TaskMetadata readMetadata(JobTopology job, TaskId task) {
     return switch (task.kind()) {
-      case SOURCE -> readSource(job.selectGroup(task.stage()), task.index());
+      case SOURCE -> readSource(job, task);
       case PARTIAL -> readPartial(hasRetention(job, task));
       case AGGREGATE -> readOwner(job, task);
       case SINK -> throw new IllegalArgumentException("a sink task has no checkpoint: " + task);
     };
   }
 
-  private SourceMetadata readSource(JobTopology group, int partition) {
+  private SourceMetadata readSource(JobTopology job, TaskId source) {
+    JobTopology group = job.selectGroup(source.stage());
     int viewCount = group.plan().views().size();
     long position = reader.readVarLong();
     long trimOffset = reader.readVarLong();
     long fallbackPosition = reader.readVarLong();
     long emitLimit = reader.readVarLong();
     StoredHotKeys hotKeys = readHotKeys(viewCount);
-    StoredRejections rejections = readRejections(partition, viewCount);
+    StoredRejections rejections = readRejections(job, source, viewCount);
     StoredLeaderEpochs leaderEpochs =
         version >= 2 ? StoredLeaderEpochs.readFrom(reader) : StoredLeaderEpochs.EMPTY;
     List<StoredClock> clocks =
@@ -85,17 +88,33 @@ final class LegacyMetadataReader {
         version >= 3 ? reader.readSizedWords() : new long[0]);
   }
 
-  private StoredRejections readRejections(int partition, int viewCount) {
+  private StoredRejections readRejections(JobTopology job, TaskId source, int viewCount) {
     // Versions 1 and 2 have one count, of the records that all views have rejected.
     RejectionCounts counts =
         version >= 3
             ? RejectionCounts.readFrom(reader, viewCount)
             : new RejectionCounts(viewCount, reader.readVarLong());
-    // Where the overlap is unknown, taking all records as shared counts none of them twice.
     RejectionCounts sharedCounts =
         version >= 4 ? RejectionCounts.readFrom(reader, 0) : counts.copyTotals();
-    return new StoredRejections(
-        counts, sharedCounts, StoredRejections.readRecords(reader, partition));
+    List<RejectedRecord> records = StoredRejections.readRecords(reader, source.index());
+    // Where the overlap is unknown, taking all records as shared counts none of them twice.
+    return version >= 4 && hasExactOverlap(job, source.stage())
+        ? new StoredRejections(counts, sharedCounts, new RejectionCounts(0, 0), records)
+        : new StoredRejections(counts, counts.copyTotals(), counts.copyTotals(), records);
+  }
+
+  /**
+   * Returns false if the group's shared counts may stem from a checkpoint before version 4, or from
+   * a time when the rule switch of an earlier group was pending.
+   */
+  private static boolean hasExactOverlap(JobTopology job, int group) {
+    return job.selectGroup(group).plan().views().get(0).languageVersion() > 0
+        && IntStream.range(0, group)
+            .mapToObj(earlierGroup -> job.selectGroup(earlierGroup).plan())
+            .noneMatch(
+                plan ->
+                    plan.misreadsCompactDates()
+                        || plan.views().get(0).selectOutputRules() == InputRules.V1);
   }
 
   StoredCursors readCursors() {

@@ -10,19 +10,27 @@ import java.util.List;
 /**
  * The rejected and unmatched records before a source's position.
  *
- * @param sharedCounts the records among {@code counts} that a source of earlier views counts too
+ * @param sharedCounts the records among {@code counts} that a source of earlier views may count too
+ * @param uncertainCounts the records among {@code sharedCounts} of which that is not known
  */
 public record StoredRejections(
-    RejectionCounts counts, RejectionCounts sharedCounts, List<RejectedRecord> recentRejections) {
+    RejectionCounts counts,
+    RejectionCounts sharedCounts,
+    RejectionCounts uncertainCounts,
+    List<RejectedRecord> recentRejections) {
   public static StoredRejections createEmpty(int viewCount) {
     return new StoredRejections(
-        new RejectionCounts(viewCount, 0), new RejectionCounts(0, 0), List.of());
+        new RejectionCounts(viewCount, 0),
+        new RejectionCounts(0, 0),
+        new RejectionCounts(0, 0),
+        List.of());
   }
 
   static StoredRejections readFrom(ByteReader reader, int partition) {
     int viewCount = reader.readCount();
     return new StoredRejections(
         RejectionCounts.readFrom(reader, viewCount),
+        RejectionCounts.readFrom(reader, 0),
         RejectionCounts.readFrom(reader, 0),
         readRecords(reader, partition));
   }
@@ -36,6 +44,7 @@ public record StoredRejections(
     writer.writeVarLong(counts.getViewCount());
     counts.writeTo(writer);
     sharedCounts.writeTo(writer);
+    uncertainCounts.writeTo(writer);
     FieldCodec.writeList(
         writer,
         recentRejections,

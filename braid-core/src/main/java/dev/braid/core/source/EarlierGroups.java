@@ -24,6 +24,19 @@ final class EarlierGroups {
   /** How a source counts a record. A record can be both rejected and unmatched. */
   record Outcome(boolean isRejected, boolean isUnmatched) {
     static final Outcome UNCOUNTED = new Outcome(false, false);
+
+    Outcome unionWith(Outcome other) {
+      return new Outcome(isRejected || other.isRejected, isUnmatched || other.isUnmatched);
+    }
+
+    Outcome intersectWith(Outcome other) {
+      return new Outcome(isRejected && other.isRejected, isUnmatched && other.isUnmatched);
+    }
+  }
+
+  /** The two outcomes differ only for a record whose rules a pending switch leaves open. */
+  record Overlap(Outcome certain, Outcome possible) {
+    static final Overlap NONE = new Overlap(Outcome.UNCOUNTED, Outcome.UNCOUNTED);
   }
 
   private static final class Group {
@@ -40,16 +53,23 @@ final class EarlierGroups {
       this.gaps = new PartitionGaps(topology, partition);
     }
 
-    Outcome evaluateRecord(RecordBatch records, int index) {
+    Overlap evaluateRecord(RecordBatch records, int index) {
       // A group that was added after a repair counts the generations of its offsets from zero.
       long offset = gaps.findJobOffset(JobOffsets.toKafkaOffset(records.offsets()[index]));
       if (offset < startOffset || gaps.skipOmitted(offset) > offset) {
-        return Outcome.UNCOUNTED;
+        return Overlap.NONE;
       }
+      Outcome outcome = applyRules(records, index, rules.getRules(offset));
+      Outcome alternative =
+          rules.isSwitchPending() ? applyRules(records, index, rules.laterRules()) : outcome;
+      return new Overlap(outcome.intersectWith(alternative), outcome.unionWith(alternative));
+    }
+
+    private Outcome applyRules(RecordBatch records, int index, InputRules recordRules) {
       try {
         RecordEvaluator evaluator =
             evaluators.computeIfAbsent(
-                rules.getRules(offset), version -> new RecordEvaluator(topology.plan(), version));
+                recordRules, version -> new RecordEvaluator(topology.plan(), version));
         String reason =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],
@@ -82,14 +102,14 @@ final class EarlierGroups {
   }
 
   /** Returns how any of the earlier groups counts the record at {@code index}. */
-  Outcome evaluateRecord(RecordBatch records, int index) {
-    boolean isRejected = false;
-    boolean isUnmatched = false;
+  Overlap evaluateRecord(RecordBatch records, int index) {
+    Outcome certain = Outcome.UNCOUNTED;
+    Outcome possible = Outcome.UNCOUNTED;
     for (Group group : groups) {
-      Outcome outcome = group.evaluateRecord(records, index);
-      isRejected |= outcome.isRejected();
-      isUnmatched |= outcome.isUnmatched();
+      Overlap overlap = group.evaluateRecord(records, index);
+      certain = certain.unionWith(overlap.certain());
+      possible = possible.unionWith(overlap.possible());
     }
-    return new Outcome(isRejected, isUnmatched);
+    return new Overlap(certain, possible);
   }
 }

@@ -8,6 +8,7 @@ import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.record.RejectionCounts;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of a partition's rejected and unmatched records, and its last rejections. */
@@ -17,8 +18,11 @@ final class RejectionHistory {
   private final int partition;
   private final RejectionCounts counts;
 
-  /** The records among {@link #counts} that a source of earlier views counts too. */
+  /** The records among {@link #counts} that a source of earlier views may count too. */
   private final RejectionCounts sharedCounts;
+
+  /** The records among {@link #sharedCounts} of which that is not known. */
+  private final RejectionCounts uncertainCounts = new RejectionCounts(0, 0);
 
   private final ArrayDeque<RejectedRecord> recentRejections = new ArrayDeque<>();
 
@@ -32,13 +36,15 @@ final class RejectionHistory {
     this(partition, stored.counts().getViewCount());
     counts.addCounts(stored.counts());
     sharedCounts.addCounts(stored.sharedCounts());
+    uncertainCounts.addCounts(stored.uncertainCounts());
     stored.recentRejections().forEach(this::addRecentRejection);
   }
 
   StoredRejections captureState() {
     RejectionHistory copy = createEmptyCopy();
     copy.appendHistory(this);
-    return new StoredRejections(copy.counts, copy.sharedCounts, List.copyOf(recentRejections));
+    return new StoredRejections(
+        copy.counts, copy.sharedCounts, copy.uncertainCounts, List.copyOf(recentRejections));
   }
 
   RejectionHistory createEmptyCopy() {
@@ -50,18 +56,24 @@ final class RejectionHistory {
       long offset,
       @Nullable String reason,
       RecordEvaluator evaluator,
-      EarlierGroups.Outcome earlierOutcome) {
+      EarlierGroups.Overlap overlap) {
     if (reason != null) {
       counts.addRejection(evaluator.getRejectingViews());
       addRecentRejection(new RejectedRecord(partition, offset, reason));
-      if (earlierOutcome.isRejected()) {
+      if (overlap.possible().isRejected()) {
         sharedCounts.addRejection(/* rejectingViews= */ 0);
+      }
+      if (overlap.possible().isRejected() && !overlap.certain().isRejected()) {
+        uncertainCounts.addRejection(/* rejectingViews= */ 0);
       }
     }
     if (evaluator.isUnmatched()) {
       counts.addUnmatchedRecord();
-      if (earlierOutcome.isUnmatched()) {
+      if (overlap.possible().isUnmatched()) {
         sharedCounts.addUnmatchedRecord();
+      }
+      if (overlap.possible().isUnmatched() && !overlap.certain().isUnmatched()) {
+        uncertainCounts.addUnmatchedRecord();
       }
     }
   }
@@ -70,6 +82,7 @@ final class RejectionHistory {
   void appendHistory(RejectionHistory next) {
     counts.addCounts(next.counts);
     sharedCounts.addCounts(next.sharedCounts);
+    uncertainCounts.addCounts(next.uncertainCounts);
     next.recentRejections.forEach(this::addRecentRejection);
   }
 
@@ -78,10 +91,11 @@ final class RejectionHistory {
     statistics.values().put(TaskMetric.REJECTED_RECORDS, counts.getRejectedCount());
     statistics.values().put(TaskMetric.UNMATCHED_RECORDS, counts.getUnmatchedCount());
     if (firstView > 0) {
-      statistics.values().put(TaskMetric.SHARED_REJECTED_RECORDS, sharedCounts.getRejectedCount());
-      statistics
-          .values()
-          .put(TaskMetric.SHARED_UNMATCHED_RECORDS, sharedCounts.getUnmatchedCount());
+      Map<TaskMetric, Long> values = statistics.values();
+      values.put(TaskMetric.SHARED_REJECTED_RECORDS, sharedCounts.getRejectedCount());
+      values.put(TaskMetric.SHARED_UNMATCHED_RECORDS, sharedCounts.getUnmatchedCount());
+      values.put(TaskMetric.UNCERTAIN_REJECTED_RECORDS, uncertainCounts.getRejectedCount());
+      values.put(TaskMetric.UNCERTAIN_UNMATCHED_RECORDS, uncertainCounts.getUnmatchedCount());
     }
     for (int view = 0; view < counts.getViewCount(); view++) {
       statistics.rejectedCountsByView().put(firstView + view, counts.getRejectedCount(view));

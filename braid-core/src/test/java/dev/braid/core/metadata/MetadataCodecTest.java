@@ -86,6 +86,7 @@ class MetadataCodecTest {
         new StoredRejections(
             new RejectionCounts(1, 12),
             new RejectionCounts(0, 13),
+            new RejectionCounts(0, 3),
             List.of(new TaskStatistics.RejectedRecord(0, 14, "reason"))),
         new StoredLeaderEpochs(15, List.of(new StoredLeaderEpochs.Range(16, -1))),
         17,

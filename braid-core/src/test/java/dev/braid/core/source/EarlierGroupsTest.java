@@ -10,6 +10,7 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.Repairs;
+import dev.braid.core.job.RuleSwitches;
 import dev.braid.core.job.SampleTopologies;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.ViewGroup;
@@ -50,7 +51,34 @@ class EarlierGroupsTest {
 
     RecordBatch records = SampleRecords.createBatch(new long[] {0}, 0, 1, offset -> "invalid");
 
-    assertThat(groups.evaluateRecord(records, 0).isRejected()).isTrue();
+    assertThat(groups.evaluateRecord(records, 0).certain().isRejected()).isTrue();
+  }
+
+  /** Only the current rules accept the amount 4.0, and both reject text that is no JSON. */
+  @Test
+  void recordThatAPendingSwitchDecidesIsUncertain() {
+    JobTopology job = SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
+    JobTopology updatedJob =
+        job.withStages(
+                job.plan(),
+                List.of(0L, 0L),
+                job.results(),
+                List.of(new ViewGroup(1, job.plan().source(), List.of(0L, 0L), false)))
+            .withRuleSwitches(RuleSwitches.createPending(1, 2));
+    List<String> values =
+        List.of(
+            "invalid", SampleRecords.formatClick("s", "i").replace("}", ",\"amount_cents\":4.0}"));
+    RecordBatch records =
+        SampleRecords.createBatch(new long[] {0, 1}, 0, 2, offset -> values.get((int) offset));
+    EarlierGroups groups = new EarlierGroups();
+
+    groups.setJob(updatedJob, TaskId.ofSource(1, 0));
+
+    EarlierGroups.Outcome rejected = new EarlierGroups.Outcome(true, false);
+    assertThat(groups.evaluateRecord(records, 0))
+        .isEqualTo(new EarlierGroups.Overlap(rejected, rejected));
+    assertThat(groups.evaluateRecord(records, 1))
+        .isEqualTo(new EarlierGroups.Overlap(EarlierGroups.Outcome.UNCOUNTED, rejected));
   }
 
   @Test
@@ -78,7 +106,7 @@ class EarlierGroupsTest {
 
     assertThat(
             IntStream.range(0, values.size())
-                .mapToObj(index -> groups.evaluateRecord(records, index).isRejected()))
+                .mapToObj(index -> groups.evaluateRecord(records, index).certain().isRejected()))
         .containsExactly(false, true, false, true);
   }
 }

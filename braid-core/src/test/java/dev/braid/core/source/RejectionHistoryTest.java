@@ -1,6 +1,5 @@
 package dev.braid.core.source;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +38,8 @@ class RejectionHistoryTest {
           evaluator.evaluateRecord(
               value, 0, value.length, (view, key, start, length, delta, blobs) -> {});
       RejectionHistory chunk = history.createEmptyCopy();
-      chunk.addOutcome(offset, reason, evaluator, new EarlierGroups.Outcome(offset == 0, false));
+      EarlierGroups.Outcome outcome = new EarlierGroups.Outcome(offset == 0, false);
+      chunk.addOutcome(offset, reason, evaluator, new EarlierGroups.Overlap(outcome, outcome));
       history.appendHistory(chunk);
     }
 
@@ -47,6 +47,7 @@ class RejectionHistoryTest {
 
     assertThat(statistics.values()).containsEntry(TaskMetric.REJECTED_RECORDS, 2L);
     assertThat(statistics.values()).containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L);
+    assertThat(statistics.values()).containsEntry(TaskMetric.UNCERTAIN_REJECTED_RECORDS, 0L);
     assertThat(statistics.rejectedCountsByView())
         .isEqualTo(Map.of(FIRST_VIEW, 1L, FIRST_VIEW + 1, 2L));
     assertThat(statistics.recentRejections())
@@ -63,16 +64,25 @@ class RejectionHistoryTest {
     assertThat(statistics.recentRejections()).containsExactly(new RejectedRecord(0, 9, "x"));
   }
 
-  /** The job's count omits shared records. No earlier view has rejected this one. */
   @Test
-  void recordThatOnlyAnAddedViewRejectedUnderVersion2CountsForTheJob() {
-    TaskStatistics statistics = restoreVersion2Statistics("0100");
-    Long sharedCount = statistics.values().get(TaskMetric.SHARED_REJECTED_RECORDS);
+  void recordThatWasRejectedUnderVersion2IsUncertain() {
+    assertThat(restoreVersion2Statistics("0100").values())
+        .containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L)
+        .containsEntry(TaskMetric.UNCERTAIN_REJECTED_RECORDS, 1L);
+  }
 
-    expectFailure(
-        "`rejected_count` can be wrong after an upgrade of a job with added views",
-        "but was: 1L",
-        () -> assertThat(sharedCount).isEqualTo(0L));
+  @Test
+  void recordThatTheEarlierViewsMayRejectStaysUncertainInACheckpoint() {
+    RecordEvaluator evaluator = new RecordEvaluator(SamplePlans.createMainJob(), InputRules.V2);
+    RejectionHistory history = new RejectionHistory(0, 2);
+    EarlierGroups.Outcome rejected = new EarlierGroups.Outcome(true, false);
+
+    history.addOutcome(
+        0, "x", evaluator, new EarlierGroups.Overlap(EarlierGroups.Outcome.UNCOUNTED, rejected));
+
+    assertThat(collectStatistics(history.captureState()).values())
+        .containsEntry(TaskMetric.SHARED_REJECTED_RECORDS, 1L)
+        .containsEntry(TaskMetric.UNCERTAIN_REJECTED_RECORDS, 1L);
   }
 
   private static TaskStatistics restoreVersion2Statistics(String rejectionsHex) {

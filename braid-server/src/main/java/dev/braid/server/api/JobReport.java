@@ -10,6 +10,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
+import dev.braid.server.api.RejectionLedger.DistinctCount;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,11 +35,13 @@ record JobReport(
     @Nullable String completeThrough,
     List<SinkLag> sinks,
     @Nullable Long recordsRead,
-    long rejectedCount,
+    @Nullable Long rejectedCount,
+    long rejectedCountLowerBound,
     boolean rejectedCountIsCurrent,
     List<RejectedRecord> rejectedRecords,
     List<ViewRejections> viewRejections,
-    long unmatchedCount,
+    @Nullable Long unmatchedCount,
+    long unmatchedCountLowerBound,
     @Nullable Long expiredCount,
     List<ViewExpiry> expiry,
     List<AddedViews> addedViews,
@@ -80,6 +83,8 @@ record JobReport(
       Delivery delivery) {
     JobTopology job = snapshot.getTopology();
     List<ViewExpiry> expiry = ViewExpiry.describeViews(job, statistics);
+    DistinctCount rejected = RejectionLedger.countRejectedRecords(rejections);
+    DistinctCount unmatched = RejectionLedger.countUnmatchedRecords(rejections);
     return new JobReport(
         job.name(),
         job.uniqueName(),
@@ -99,15 +104,13 @@ record JobReport(
             .orElse(null),
         delivery.sinks(),
         statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
-        RejectionLedger.countDistinctRecords(
-            rejections, PartitionRejections::count, PartitionRejections::sharedCount),
+        rejected.findExactCount(),
+        rejected.lowerBound(),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
         listRejections(rejections.stream()),
         ViewRejections.describeViews(job, rejections),
-        RejectionLedger.countDistinctRecords(
-            rejections,
-            PartitionRejections::unmatchedCount,
-            PartitionRejections::sharedUnmatchedCount),
+        unmatched.findExactCount(),
+        unmatched.lowerBound(),
         ViewExpiry.sumCounts(expiry),
         expiry,
         IntStream.range(1, job.countGroups())

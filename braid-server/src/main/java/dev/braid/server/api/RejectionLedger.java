@@ -10,13 +10,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest count of rejected records that this coordinator has seen for each partition. A
  * recovering source reports no count, and the job's total must not fall meanwhile.
  */
 final class RejectionLedger {
-  /** The shared counts are those of the records that an earlier group counts too. */
+  /**
+   * The shared counts are those of the records that an earlier group may count too. For the
+   * uncertain ones among them, that is not known.
+   */
   record PartitionRejections(
       int group,
       int partition,
@@ -25,6 +29,8 @@ final class RejectionLedger {
       long unmatchedCount,
       long sharedCount,
       long sharedUnmatchedCount,
+      long uncertainCount,
+      long uncertainUnmatchedCount,
       List<RejectedRecord> recentRecords) {}
 
   private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
@@ -43,20 +49,42 @@ final class RejectionLedger {
                     source.values().getOrDefault(TaskMetric.UNMATCHED_RECORDS, 0L),
                     source.values().getOrDefault(TaskMetric.SHARED_REJECTED_RECORDS, 0L),
                     source.values().getOrDefault(TaskMetric.SHARED_UNMATCHED_RECORDS, 0L),
+                    source.values().getOrDefault(TaskMetric.UNCERTAIN_REJECTED_RECORDS, 0L),
+                    source.values().getOrDefault(TaskMetric.UNCERTAIN_UNMATCHED_RECORDS, 0L),
                     source.recentRejections()))
         .toList();
   }
 
+  /** A number of distinct records. */
+  record DistinctCount(long lowerBound, boolean isExact) {
+    @Nullable Long findExactCount() {
+      return isExact ? lowerBound : null;
+    }
+  }
+
+  static DistinctCount countRejectedRecords(List<PartitionRejections> entries) {
+    return countDistinctRecords(
+        entries, entry -> entry.count() - entry.sharedCount(), PartitionRejections::uncertainCount);
+  }
+
+  static DistinctCount countUnmatchedRecords(List<PartitionRejections> entries) {
+    return countDistinctRecords(
+        entries,
+        entry -> entry.unmatchedCount() - entry.sharedUnmatchedCount(),
+        PartitionRejections::uncertainUnmatchedCount);
+  }
+
   /**
-   * Returns the sum of {@code count} without {@code sharedCount}. After an upgrade, {@code
-   * sharedCount} can exceed the earlier groups' {@code count}. It must not be limited to that
-   * count, because their new records would then not raise the sum.
+   * The uncertain records can exceed the earlier groups' count. Adding that excess would keep those
+   * groups' new records from raising the bound.
    */
-  static long countDistinctRecords(
+  private static DistinctCount countDistinctRecords(
       List<PartitionRejections> entries,
-      ToLongFunction<PartitionRejections> count,
-      ToLongFunction<PartitionRejections> sharedCount) {
-    return entries.stream().mapToLong(count).sum() - entries.stream().mapToLong(sharedCount).sum();
+      ToLongFunction<PartitionRejections> exclusiveCount,
+      ToLongFunction<PartitionRejections> uncertainCount) {
+    return new DistinctCount(
+        entries.stream().mapToLong(exclusiveCount).sum(),
+        entries.stream().mapToLong(uncertainCount).sum() == 0);
   }
 
   synchronized void mergeEntries(int jobId, List<PartitionRejections> entries) {

@@ -77,8 +77,9 @@ export function renderSinks({ sinks }) {
 }
 
 export function renderRejections(job) {
+  const isExact = job.rejected_count_is_current && job.rejected_count !== null;
   getElement("rejected-count").textContent =
-    (job.rejected_count_is_current ? "" : "at least ") + formatInteger(job.rejected_count);
+    (isExact ? "" : "at least ") + formatInteger(job.rejected_count ?? job.rejected_count_lower_bound);
   const viewCounts = job.view_rejections.map((entry) => `${entry.view}: ${formatInteger(entry.rejected_count)}`);
   setMessage(getElement("view-rejections"), job.rejected_count === 0 ? "" : viewCounts.join(", "));
   const newestFirst = [...job.rejected_records].sort((left, right) => right.offset - left.offset);

@@ -1,20 +1,19 @@
 package dev.braid.server.api;
 
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.server.api.RejectionLedger.DistinctCount;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RejectionLedgerTest {
-  private static final String KNOWN_ISSUE =
-      "`rejected_count` can be wrong after an upgrade of a job with added views";
-
   @Test
   void sharedRecordsCountOnce() {
-    assertThat(countRecords(createEntry(1, 0, 5, 2), createEntry(0, 0, 4, 0))).isEqualTo(7);
+    List<PartitionRejections> entries = List.of(createEntry(1, 0, 5, 2), createEntry(0, 0, 4, 0));
+
+    assertThat(RejectionLedger.countRejectedRecords(entries).findExactCount()).isEqualTo(7);
   }
 
   /** The added groups' 200 and 300 records were restored from checkpoints before version 4. */
@@ -38,29 +37,38 @@ class RejectionLedgerTest {
   }
 
   @Test
-  void addedGroupSharesNoMoreRecordsThanEarlierGroupsHaveInItsPartition() {
-    long count =
-        countRecords(createEntry(0, 0, 0, 0), createEntry(0, 1, 7, 0), createEntry(1, 0, 200, 200));
+  void uncertainRecordsLeaveOnlyALowerBound() {
+    List<PartitionRejections> entries =
+        List.of(createEntry(0, 0, 0, 0), createEntry(0, 1, 7, 0), createUpgradedEntry(1, 200));
 
-    expectFailure(KNOWN_ISSUE, "but was: 7L", () -> assertThat(count).isEqualTo(207));
+    DistinctCount count = RejectionLedger.countRejectedRecords(entries);
+
+    assertThat(count.findExactCount()).isNull();
+    assertThat(count.lowerBound()).isEqualTo(7);
+    assertThat(RejectionLedger.countUnmatchedRecords(entries).findExactCount()).isZero();
   }
 
   @Test
-  void recordsThatTwoAddedGroupsMayShareCountOnce() {
-    long count =
-        countRecords(
-            createEntry(0, 0, 0, 0), createEntry(1, 0, 200, 200), createEntry(2, 0, 201, 200));
+  void recordsThatTwoAddedGroupsMayShareMakeTheCountUnknown() {
+    List<PartitionRejections> entries =
+        List.of(createEntry(0, 0, 0, 0), createUpgradedEntry(1, 200), createUpgradedEntry(2, 201));
 
-    expectFailure(KNOWN_ISSUE, "but was: 1L", () -> assertThat(count).isEqualTo(201));
+    assertThat(RejectionLedger.countRejectedRecords(entries))
+        .isEqualTo(new DistinctCount(1, false));
   }
 
   private static long countRecords(PartitionRejections... entries) {
-    return RejectionLedger.countDistinctRecords(
-        List.of(entries), PartitionRejections::count, PartitionRejections::sharedCount);
+    return RejectionLedger.countRejectedRecords(List.of(entries)).lowerBound();
+  }
+
+  /** 200 of the records were restored from a checkpoint before version 4. */
+  private static PartitionRejections createUpgradedEntry(int group, long count) {
+    return new PartitionRejections(group, 0, count, Map.of(), 0, 200, 0, 200, 0, List.of());
   }
 
   private static PartitionRejections createEntry(
       int group, int partition, long count, long sharedCount) {
-    return new PartitionRejections(group, partition, count, Map.of(), 0, sharedCount, 0, List.of());
+    return new PartitionRejections(
+        group, partition, count, Map.of(), 0, sharedCount, 0, 0, 0, List.of());
   }
 }
