@@ -66,6 +66,18 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | `complete_through` lags if all nodes start while most coordinators' clocks are behind | P5 makes `complete_through` a lower bound, and one that lags is true. The row moves to the other issues. |
 | `complete_through` lags if clocks fall behind a second time | The same holds. |
 
+### Closed later: expiry, clocks, rejections and dates
+
+The author of these fixes wrote this table, so a second reader has yet to confirm it.
+
+| Issue | Outcome |
+| --- | --- |
+| A rebuild loses the `expired_count` of a task with many live windows | Fixed. `ExpiryScheduleTest.ownerThatHasTooManyWindowsIsRestoredExactly` |
+| `complete_through` stays ahead until the worker's clock is corrected too | Fixed. `CoordinatorClockTest.correctedCoordinatorLowersTheTimeAfterAllNodesStartedAhead` |
+| `rejected_count` can be wrong after an upgrade of a job with added views | Fixed: an unknown count is null. `RejectionLedgerTest.uncertainRecordsLeaveOnlyALowerBound`, `EarlierGroupsTest.recordThatAPendingSwitchDecidesIsUncertain` |
+| A stored view reads a compact date as a time in 1970 | Fixed from a stored offset on. `JobDefinitionTest.storedViewReadsACompactDateUnderEveryUnitFromItsSwitchOn`. Earlier rows have no fix, because moving their events would lower published versions. A date without quotes has the same bytes as an epoch number of the stated unit. |
+| A deletion of all objects of a windowed view can go unnoticed at an upgrade | No possible fix. A job whose checkpoints were deleted, and one that was killed before its first checkpoint, leave the same store and topics, since the earlier release recorded neither checkpoints nor expiries elsewhere. Only stopping is right for the first, and only replaying for the second ([proof](bugs/deletion-at-upgrade-goes-unnoticed.md)). |
+
 ### Open
 
 | Issue | Reason |
@@ -78,10 +90,6 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | A source's backup can restore an emit limit whose release no coordinator has recorded | Its test is still expected to fail. |
 | A run that is corrupted shortly before its task loses its disk cache stops that task | It is narrowed. The test passes only because it now requests a backup first. |
 | A backup needs earlier records if its source has discarded their hot sets | The cause is unchanged, and the test was deleted. |
-| A rebuild loses the `expired_count` of a task with many live windows | Its test is still expected to fail. |
-| `complete_through` stays ahead until the worker's clock is corrected too | Its test is still expected to fail. Taking the lower of the two times has not been tried. |
-| A deletion of all objects of a windowed view can go unnoticed at an upgrade | Its test is still expected to fail. |
-| `rejected_count` can be wrong after an upgrade of a job with added views | Its tests are still expected to fail. |
 | A backup that follows a job's last gap does not correct the result topic | No repair creates a lowered state now, but earlier releases have. The test was deleted. |
 | A take-over keeps the rows that the previous holder has lowered | It is narrowed to rows that an earlier release has lowered, and has no test. |
 | A copy of a job without a sink can commit the original's group offsets | The proof covers only a stopped or idle original. A running one can be detected, which has not been tried. |
