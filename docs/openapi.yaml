@@ -336,6 +336,35 @@ paths:
                 properties: { task: { type: string }, epoch: { type: integer } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/backup:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    post:
+      operationId: backUpJob
+      summary: Refresh the backup of every task of a job
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - name: request_id
+          in: query
+          description: Polls the backup of an earlier reply. By default, a new one starts.
+          schema: { type: integer, minimum: 0, maximum: 9007199254740991 }
+      responses:
+        "200":
+          description: The progress. The backup is complete when no task is pending.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, request_id, task_count, pending_task_count, failed_task_count, pending_tasks]
+                properties:
+                  name: { type: string }
+                  request_id: { type: integer }
+                  task_count: { type: integer }
+                  pending_task_count: { type: integer }
+                  failed_task_count: { type: integer }
+                  pending_tasks: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/repair:
     parameters:
       - $ref: "#/components/parameters/job"

@@ -29,6 +29,8 @@ None of these was measured. They were compared by reasoning and with the two Spi
 | No restore goes behind the backup. | An expired window returns. |
 | An owner that seals windows fences the manifest before it starts. | A late manifest write installs a seal that removes a published late event. |
 | Such an owner records the checkpoints that it has skipped before it publishes. | A worker that has cached the corrupt run restores the skipped seal. This waits for the barrier, because a task that Kafka cannot serve must not discard checkpoints. |
+| A restoring task writes no checkpoint until Kafka has served it in every partition. | A task that is about to stop deletes checkpoints that were only unreadable for a while. The first version of the automatic empty start had that fault. Only the simulation checks this rule and the next. |
+| A source that releases an emit limit without a coordinator first backs up a later checkpoint. | Its earlier objects can return, and a successor trusts the limit. |
 
 ## Wrong guesses
 
@@ -36,6 +38,22 @@ None of these was measured. They were compared by reasoning and with the two Spi
   measured 39 MB of them under a limit of 66 MB. A refresh now reads the metadata from its copy, and the manifest omits those keys.
 - The first timer forced two checkpoints on a new epoch, which made idle tasks of a starting job report checkpoint records. It now
   waits for half an interval.
+
+- A stop's copies first shared the queue and the window of the restore's downloads, at the front. Held downloads filled that window, and the stop
+  waited for them. Such copies now have a lane of their own.
+- All reads of copies counted against the restore budget. In damage seed -68, with 5 KB/s for a worker, an owner's backup then took over 60 s, and its horizon
+  waited as long. An epoch's own objects are now exempt, since each is read once for an upload that had no budget either.
+- `braid backup` first trusted the copies of the previous backup, as a periodic refresh does. An independent tester (a model) corrupted those, and the command still
+  reported a new backup. It now verifies every object.
+- The first backup was due within 10 minutes. A job that starts at the oldest record of a topic with a retention loses that record much sooner, and
+  an upgraded job has long lost it. The first backup is now due within a minute.
+
+## What was deleted
+
+`BackupCheck` (246 lines) guessed from epochs, records and trim offsets whether an operator had put a backup back, and followed the replay for gaps that
+a repair might add meanwhile. No repair adds a lowering gap any more, so `ReplayCheck` decides once, at the start. The repair that permitted an outdated
+checkpoint is gone, since a source serves any cursor. It still refuses a task without a backup that seals windows, or whose job has a gap of an earlier
+release, because the trim offset can be the only evidence in an upgraded job.
 
 ## What remains
 

@@ -290,3 +290,21 @@ Every check that the time is not ahead is unchanged, and `ClockPropertyTest` is 
 
 Three expected failures in `RejectionLedgerTest` and `RejectionHistoryTest`, and `upgrade/upgrade-omits-added-view-rejections`, demanded a total that [no stored state determines](bugs/added-view-rejections.md#what-remains).
 With the same inputs, they now demand null and a true lower bound. `JobDefinitionTest.currentViewNeedsNoSwitch` uses language version 5, since earlier views now need a switch.
+
+## Automatic restores
+
+No second reader has checked these yet.
+
+| Check | Change |
+| --- | --- |
+| `UnrecordedDeletionTest`, and the deleted cases of `BackupScheduleTest` | `LostStateScheduleTest` has their schedules. Each asserts an exact result, or a named task's cause and a refused repair. Resets and gaps are stored as an earlier release did. The schedules that switch between exact and lowered states became `stoppedTaskKeepsCheckpointsThatMayBecomeReadable`, since no repair lowers a state. Two that time a reset against an owner's restart cannot happen any more. |
+| Tests and scenarios of rebuilds (`RepairScheduleTest`, `ReplayScheduleTest`, `RuleSwitchScheduleTest`, `RepairIT`, `tasks-rebuilt`) | They also corrupt the backup manifest, or else the task would need no repair. |
+| `RepairScheduleTest.taskResumesExactlyFromAnOlderCheckpointWhileKafkaHasTheLaterRecords`, `ReplayScheduleTest.ownerThatHasLostItsCheckpointsIsReplayedOnlyByTheSourceTask` | They demand exact rows without a repair, in place of a failure. |
+| `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` | The task must not publish. It used to fail at once, and now waits for its source. |
+| `AcceptedLossTest.interruptReplay` | The replay starts by itself, from the task's own backup or the empty state. |
+| `SkipScheduleTest.checkpointFromBeforeASkipIsNeverServed` | The refusal needs a deleted backup manifest. With the backup, the task must be exact. |
+| `BackupScheduleTest.taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease` | It was an expected failure. It now has foreign rows and all kinds of task, and demands exact rows. |
+| Two tests of the retention margin, in `SourceLimitTest` and `RegressionScheduleTest` | Kafka first deletes offset 0, or else the margin would keep all input for tasks without a backup. They expect the same offsets. |
+| `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` | They request backups before they wait for the deletion of all input. |
+| `SeedRunTest` | It runs 200 damage seeds in place of 100, which no longer reached a skip of unreadable records. |
+| Reproductions that copied a task's objects by hand | Ten are deleted with that procedure. `BackupIT` restores backups on real processes, and `BackupScheduleTest` and `CorruptionTest` keep their schedules. |

@@ -95,3 +95,29 @@ The author of these fixes wrote this table, so a second reader has yet to confir
 | A copy of a job without a sink can commit the original's group offsets | The proof covers only a stopped or idle original. A running one can be detected, which has not been tried. |
 | A second cluster can take the store of a running earlier release | The proof is rejected. The two histories are alike, but demanding `braid cluster fence` is safe in both, and costs only an upgrade step. |
 | A second cluster can miss the reservation of an empty result topic | It is fixed between clusters of this release (`TopicReservationIT`). The rest has neither a test nor a proof. |
+
+## After the automatic backups
+
+The developer (a model) who finished the [backups](backups.md) wrote this section, and nobody else has confirmed it yet.
+
+| Issue | Outcome | Test |
+| --- | --- | --- |
+| A task restores another task's backup if an earlier release wrote it | Fixed for views of release 0.4.0 or later, and for any task with a backup. See proof 1. | `BackupScheduleTest.taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease` |
+| A deletion of a task's objects together with its source's can go unnoticed | Fixed. The task publishes nothing, and the source's skip is refused. | `LostStateScheduleTest.deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded` |
+| An owner that crashes together with an unreadable partial task loses earlier split events | Fixed. It is exact with a backup, and otherwise withholds the key. | `LostStateScheduleTest.ownerThatRestartsWithAnUnreadablePartialTaskLosesNoSplitEvent` |
+| A source's backup can restore an emit limit whose release no coordinator has recorded | Fixed. See proof 2. | `BackupScheduleTest.versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit` |
+| A run that is corrupted shortly before its task loses its disk cache stops that task | Fixed, with and without a backup. See proof 3. | `RestoreScheduleTest.ownerSurvivesACorruptSharedRunAndTheLossOfItsDiskCache` |
+| A backup needs earlier records if its source has discarded their hot sets | The retention margin and the group offsets include those records. See proof 4. | `RestoreScheduleTest.retentionMarginKeepsTheRecordsOfDiscardedHotSets`, `LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet` |
+| Kafka can delete input that a backup needs | Fixed. | `RestoreScheduleTest.taskRestoresItsPeriodicBackupAfterKafkaHasDeletedTheFirstRecords`, `completeStopLeavesBackupsThatNeedNoInput` |
+| A checkpoint that becomes readable again can remove a late event | Fixed. | `RestoreScheduleTest.skippedCheckpointThatBecomesReadableRemovesNoPublishedLateEvent` |
+
+Each remaining case breaks an [assumption](../docs/promises.md#what-they-assume) about the store or about Kafka's retention.
+
+1. Two jobs of release 0.3.0 have the same SQL, and inputs with the same offsets and keys but other values. Kafka has deleted both inputs. Before the first
+   backup after the upgrade, someone puts one job's checkpoint under the other's prefix. That store equals the intact store of a history in which both jobs had the same input.
+2. The store returns both of a source's prefixes to an earlier state, and the cluster state has no record of the release. All stored bytes then equal those of
+   a source that crashed before it passed the limit.
+3. A run is corrupt in the store and gone from the disk, the task has no intact backup, and Kafka has deleted one of the run's events. That event exists nowhere. The task stops.
+4. Kafka deletes the block before a backup's cursor, below the offset that the job has committed, and the source has discarded the hot set that derives from that block.
+   The set then exists nowhere, and it decides which task has counted each event of the next block. The task stops. Keeping all hot sets would let a source's checkpoints
+   grow without a bound, since the set can change in every block. Keeping those at the backups' cursors would make this rarer, and was not built.

@@ -81,22 +81,13 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   upgrade, the deletion of all its objects and all those of its partial tasks can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs.
 - A row of an expired window that Kafka lost before release 0.3.0 is [not reported](bugs/result-loss-precedes-upgrade.md).
 - An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
-- The deletion of an [owner](bugs/deleted-source-and-owner-lose-counts.md) or a [partial task](bugs/deleted-source-and-partial-task-lower-hot-key.md) together with its source goes unnoticed until its checkpoints are recorded, also after an upgrade.
-- A backup can [need up to 4,095 earlier records](bugs/backup-needs-earlier-records.md) if a partition's hot set has changed over 512 times since.
-- A source's backup can [restore an emit limit](bugs/recovery-reads-outside-storage-prefix.md) whose release no coordinator has recorded.
-- No test confirms the fix for an owner that [crashes together with an unreadable partial task](bugs/owner-crash-after-reset-loses-events.md).
-- A task restores [another task's backup](bugs/foreign-backup-accepted.md) if an earlier release wrote it and its keys do not reveal that.
-- A run that is [corrupted shortly before its task loses its disk cache](bugs/corrupt-run-goes-unnoticed.md) stops a task that has no backup yet.
 
 ## Backups and skips
 
-- No command requests a backup.
-- The retention margin, the group offsets and a complete stop ignore backups, so Kafka may delete input that a backup needs. A skip refreshes no backup.
-- An owner with a retention does not abandon the checkpoints that it skipped, since `TaskBackup.abandonSkippedCheckpoints` has no caller. One that becomes readable again can remove a published late event.
-- The manual does not describe automatic backups, and still describes copying objects by hand. Backups have no model check.
 - A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
 - A job whose gap of an earlier release is not yet in all checkpoints at the upgrade can serve lower reads once, and its sink then stops.
-- `BackupCheck` and `PassedGaps` still exist, as guards for stored gaps.
+- `PassedGaps` and most of `ReplayCheck` exist only as guards for stored gaps.
+- An owner with a retention that loses its checkpoints before its first backup needs `braid repair`, although nothing has expired.
 
 ## SQL
 
@@ -244,14 +235,10 @@ These cases remain after fixes. Each has a test that is expected to fail.
 Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
-- `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs, and have no replacements yet.
 - Random truncations always hit a checkpointed record, and some truncation schedules drop read replies until the sink fails.
-- `UnrecordedDeletionTest` and 18 cases of `BackupScheduleTest` were deleted with the lossy repairs (1c7e3d1c). `SkipScheduleTest.backupFromBeforeASkipIsRefused` covers one kind of their schedules.
-  None covers a backup across a reset or a lowered row that an earlier release has stored.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
 - Schedules that end in `RepairOutcomes.assertRefused` accept any refusal and any failed task. They check no cause, and do not continue with a new job.
 - Random truncations always remove a checkpointed record or nothing, and `RepairOutcomes.runUntilSinkFindsLoss` drops read replies. Both hide the [lower reads after a loss without evidence](bugs/input-truncation-lowers-versions.md).
 - The two former expected failures of `TopicChangeTest` now permit unclean elections. No test has their schedules on a default topic, where they would still fail.
-- `CorruptionTest.aCorruptRunThatBothCheckpointsReferenceLosesNoRow` requests a backup first.
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.

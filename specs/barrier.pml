@@ -186,7 +186,7 @@ endLoop:
        releasedEnd < min(confirmedLimit, EVENT_COUNT);
        releasedEnd++
      }
-  :: d_step { /* The source deletes its earlier checkpoints. No backup of those is modelled. */
+  :: d_step { /* The source deletes its earlier checkpoints. Its later backup is not modelled. */
        !isUnconfirmed && storedLimitEpoch == epoch;
 #ifndef RELEASE_WITHOUT_DELETION
        previousLimit = NONE;

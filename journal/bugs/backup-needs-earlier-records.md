@@ -22,3 +22,5 @@ block's hot set depends on records on both sides of its cursor.
 Once the source's checkpoints and the earlier block are both gone, [no repair can be exact](accepted-gap-loses-more-than-kafka.md#why-no-repair-can-be-exact):
 nothing tells whether a partial task has already counted a record after the backup's cursor. For a source that was not rebuilt, the limit of
 512 is a choice. Any bound on a checkpoint's size has such a case, since an input can change its hot set in every block.
+
+**Since the [automatic backups](../backups.md):** The retention margin and the committed group offsets include those records.

@@ -21,3 +21,5 @@ or a rebuild. Checkpoints without shared runs would need a second copy of every 
 No fix is possible at that point: the run's stored and cached copies are its only ones, so stopping is the only answer that is not wrong. A
 second copy in the same store would only move the case to the corruption of both, and no interval of verification is short enough for a
 corruption just before the loss. A repair from Kafka or from a backup stays exact.
+
+**Since the [automatic backups](../backups.md):** The task restores its backup by itself, or replays all input if it has none yet.

@@ -16,3 +16,5 @@ stops with `state_lost` when it starts (`BackupCheck.checkAtStart`). A sink task
 
 **What remains.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
 `UnrecordedDeletionTest` is expected to fail: after one checkpoint, a key counts 72 of 80 events. The upgrade has no test.
+
+**Since the [automatic backups](../backups.md):** A task without a checkpoint publishes only after an exact replay, and no skip is stored meanwhile. `LostStateScheduleTest` has the schedule.

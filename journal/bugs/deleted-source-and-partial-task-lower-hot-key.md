@@ -24,3 +24,5 @@ The owners' stamps cannot replace it, because a closed edge sends no status.
 
 **What remains.** The deletion goes unnoticed if it precedes the record: before the task's second checkpoint, or before its first one since an upgrade.
 `UnrecordedDeletionTest` is expected to fail: after one checkpoint, the hot key counts 64 of 80 events. The upgrade has no test.
+
+**Since the [automatic backups](../backups.md):** A task without a checkpoint publishes only after an exact replay, and no skip is stored meanwhile. `LostStateScheduleTest` has the schedule.

@@ -18,7 +18,6 @@ twice.
 
 **Second fix:** A checkpoint of an earlier release has no name. Unless it is that of the directly preceding epoch, an aggregate or partial task
 now checks that up to 64 keys of its oldest run route to that task. That restore waits for two more GETs.
-`reproductions/operator/foreign-backup-of-earlier-release` tests it with a backup that release 0.3.0 has written.
 
 **What remains:** Nothing in such a checkpoint identifies a source, a view or a job, and partial tasks that share their owners have the same keys.
 The bytes of the wrong backup can equal those of a right one, so only refusing every backup of an earlier release would be safe. That would turn
@@ -26,3 +25,5 @@ exact restores into accepted losses.
 
 So no fix is possible. Two jobs with the same SQL can have inputs that agree in their offsets and keys, and differ in their values. Either job's
 backup is then a valid state of the other, and once Kafka has deleted that input, nothing that Braid can read tells them apart.
+
+**Since the [automatic backups](../backups.md):** A checkpoint without a name is ignored if its view is from release 0.4.0 or later, or if the task has a backup.

@@ -27,3 +27,5 @@ cover. Slots are no consistent cut while rows are in flight, and a subscription 
 With the stored state, [no replay can be exact](accepted-gap-loses-more-than-kafka.md#why-no-repair-can-be-exact). The owner's checkpoint does not say
 which of the remaining records its slots include, the deleted records cannot be counted, and the partial task's checkpoint is unreadable.
 That argument covers only the events that may have been in flight at the owner's checkpoint. Saving the later ones was not attempted.
+
+**Since the [automatic backups](../backups.md):** The partial task restores its backup, or stays stopped while its owner withholds the key. `LostStateScheduleTest` has the schedule.

@@ -24,3 +24,5 @@ deletion has the same effect, if all later checkpoints are deleted too.
 In that case the prefix and the cluster state equal those of a source that never passed the limit, so a successor that reads only them cannot tell.
 It would have to read outside its prefix, or read every backlog to its end before any task recovers, or the source would have to wait for the
 coordinators again. Each of those affects ordinary faults.
+
+**Since the [automatic backups](../backups.md):** The source also backs up a later checkpoint before it passes the limit, and no successor restores one from before the backup. The test passes.

@@ -3,6 +3,7 @@ package dev.braid.cli;
 import dev.braid.cli.cluster.ClusterCommand;
 import dev.braid.cli.cluster.DrainCommand;
 import dev.braid.cli.demo.DemoCommand;
+import dev.braid.cli.job.BackupCommand;
 import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
@@ -57,6 +58,7 @@ public final class Braid {
           ExportCommand.class,
           TasksCommand.class,
           RestartCommand.class,
+          BackupCommand.class,
           RepairCommand.class,
           CancelCommand.class,
           DrainCommand.class,

@@ -12,6 +12,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.placement.TopicClaim;
 import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.cluster.SimulatedCluster;
 import dev.braid.simulation.cluster.WorkerProcess;
@@ -43,6 +44,7 @@ final class LeakCheck {
   void runUntilBuffersAreEmpty() {
     TaskMonitor monitor = simulation.getMonitor();
     monitor.enableRetention();
+    new BackupOperator(simulation).backUpIdleJob();
     for (InputLog log : simulation.getKafka().getInputLogs()) {
       runUntil("retention may delete all input", () -> log.getStartOffset() == log.getEndOffset());
     }
@@ -73,6 +75,7 @@ final class LeakCheck {
             .anyMatch(worker -> worker.getProcess().getClock().getWallErrorMillis() > 0)) {
       simulation.runFor((eventMillis - nowMillis) * MILLISECOND);
     }
+    verifyClaims();
     advanceEventTime(eventMillis);
     for (TaskId task : topology.listTasks()) {
       if (task.kind() == TaskKind.AGGREGATE) {
@@ -84,6 +87,29 @@ final class LeakCheck {
       }
     }
     simulation.getContext().coverage().countPath("all windows expired");
+  }
+
+  /**
+   * No window is sealed after a takeover until the claims are verified, which the server's threads
+   * do.
+   */
+  private void verifyClaims() {
+    TopicClaim unverifiedClaim = TopicClaim.INITIAL.withState(TopicClaim.State.UNVERIFIED);
+    IntStream.range(0, topology.results().size())
+        .forEach(
+            sink ->
+                simulation
+                    .getCluster()
+                    .listCoordinators()
+                    .get(0)
+                    .callCoordinator(
+                        coordinator ->
+                            coordinator.replaceClaim(
+                                topology.id(),
+                                sink,
+                                unverifiedClaim,
+                                TopicClaim.INITIAL,
+                                Callback.of(claim -> {}, conflict -> {}))));
   }
 
   private void advanceEventTime(long timeMillis) {

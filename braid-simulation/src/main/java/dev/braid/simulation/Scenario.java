@@ -12,6 +12,8 @@ import dev.braid.simulation.cluster.NodeLimits;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public record Scenario(
     NodeLimits limits,
     long storeLatencyNanos,
     int maxFetchOffsetCount) {
+  private static final List<Integer> BACKUP_INTERVAL_SECONDS = List.of(1, 3, 10, 600);
   private static final int MIN_SEGMENT_BYTES = 256;
   private static final int MIN_STORE_MEMORY_BYTES = 4 << 10;
   private static final int SMALL_STORE_MEMORY_BYTES = 64 << 10;
@@ -37,6 +40,7 @@ public record Scenario(
    *     that throttle even a healthy job, and gives it three coordinators or more
    */
   static Scenario drawScenario(
+      long seed,
       SeededRandom random,
       int workerCount,
       boolean isTimed,
@@ -54,7 +58,12 @@ public record Scenario(
             drawControlSettings(random, isTimed),
             drawCoordinatorSettings(random, isTimed),
             drawTaskSettings(random, isTimed),
-            drawStoreSettings(random, isTimed),
+            drawStoreSettings(random, isTimed)
+                .withBackupInterval(
+                    BACKUP_INTERVAL_SECONDS.get(
+                            new SplittableRandom(seed).nextInt(BACKUP_INTERVAL_SECONDS.size()))
+                        * 1000
+                        * MILLISECOND),
             random.chooseInt(1, 2 << 10, 16 << 10, 64 << 20, 64 << 20));
     return new Scenario(
         cluster,

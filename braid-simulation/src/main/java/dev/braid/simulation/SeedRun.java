@@ -59,9 +59,10 @@ public record SeedRun(
     boolean hasWindows = Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2;
     try {
       if (seed >= FIRST_FAILOVER_SEED && seed < FIRST_OVERLAP_SEED) {
-        runFailovers(context, hasAllAggregates, hasWindows);
+        runFailovers(seed, context, hasAllAggregates, hasWindows);
       } else {
         runPhases(
+            seed,
             context,
             hasAllAggregates,
             hasWindows,
@@ -78,11 +79,11 @@ public record SeedRun(
   }
 
   private static void runFailovers(
-      SimulationContext context, boolean hasAllAggregates, boolean hasWindows) {
+      long seed, SimulationContext context, boolean hasAllAggregates, boolean hasWindows) {
     SeededRandom random = context.random().split();
     Scenario scenario =
         Scenario.drawScenario(
-            random, random.chooseInt(3, 5, 5, 7, 9), true, hasAllAggregates, hasWindows);
+            seed, random, random.chooseInt(3, 5, 5, 7, 9), true, hasAllAggregates, hasWindows);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     simulation.submitJob();
@@ -102,6 +103,7 @@ public record SeedRun(
   }
 
   private static void runPhases(
+      long seed,
       SimulationContext context,
       boolean hasAllAggregates,
       boolean hasWindows,
@@ -114,7 +116,12 @@ public record SeedRun(
     boolean checksIsolation = hasSingleFault || hasOverlap;
     Scenario scenario =
         Scenario.drawScenario(
-            random, random.chooseInt(2, 3, 3, 4, 6), checksIsolation, hasAllAggregates, hasWindows);
+            seed,
+            random,
+            random.chooseInt(2, 3, 3, 4, 6),
+            checksIsolation,
+            hasAllAggregates,
+            hasWindows);
     Simulation simulation = new Simulation(scenario, context);
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;

@@ -425,19 +425,13 @@ class AcceptedLossTest {
     TaskId partial = job.partials.get(0);
     job.produceKeyEvents(BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
-    Map<String, byte[]> backup = job.copyObjects(partial);
-    splitKeyAndCheckpoint();
-    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
-    job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
     if (restoresBackup) {
-      backup.forEach(job.simulation.getBucket()::putObject);
-      job.restartTasks(partial);
+      new BackupOperator(job.simulation).backUpJob();
     }
-    job.simulation.runFor(2 * SECOND);
+    splitKeyAndCheckpoint();
     var fetches = job.holdKafkaRequests(SOURCE, "fetch");
-    int epoch = job.getEpoch(partial);
-    new RepairOperator(job.simulation, job.simulation.getContext().random(), false).repairOnce();
-    job.runUntilEpoch(partial, epoch + 1);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ true);
+    job.runUntilEpoch(partial, 2);
     // Only the first fetches of the replay complete.
     job.simulation.runFor(SECOND);
     var laterFetches = job.holdKafkaRequests(SOURCE, "fetch");

@@ -3,7 +3,6 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
@@ -14,6 +13,7 @@ import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
@@ -115,21 +115,22 @@ class BackupScheduleTest {
     job.assertConverges();
   }
 
-  @Test
-  void taskRefusesAnotherTasksBackupOfAnEarlierRelease() {
-    // Neither partial task has rows, so the foreign backup trips no checker.
-    job.produceColdEvents(0, 20);
-    job.simulation.runFor(5 * SECOND);
-    Map<String, byte[]> backup = job.copyObjects(job.partials.get(1));
-    backup.replaceAll(BackupScheduleTest::removeStateName);
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "PARTIAL", "AGGREGATE"})
+  void taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease(TaskKind kind) {
+    TaskId task = new TaskId(kind, 0, 0);
+    job.produceColdEvents(1, 20);
+    splitKeyAndCheckpoint();
+    Map<String, byte[]> objects = job.copyObjects(new TaskId(kind, 0, 1));
+    objects.replaceAll(
+        (name, content) ->
+            parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
 
-    restoreBackup(job.partials.get(0), backup);
-    job.simulation.runFor(5 * SECOND);
+    restoreBackup(task, objects);
+    splitKeyAndCheckpoint();
 
-    expectFailure(
-        "A task restores another task's backup if an earlier release wrote it",
-        "but was: RUNNING",
-        () -> assertThat(job.getState(job.partials.get(0))).isEqualTo(TaskState.FAILED));
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
   }
 
   @Test
@@ -281,10 +282,7 @@ class BackupScheduleTest {
   void versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit() {
     replaceObjects(SOURCE, crashAfterUnrecordedRelease());
 
-    expectFailure(
-        "A source's backup can restore an emit limit whose release no coordinator has recorded",
-        "ForwardOnlyChecker",
-        this::readAfterClusterRestart);
+    readAfterClusterRestart();
   }
 
   @Test

@@ -215,7 +215,7 @@ class ConvergenceScheduleTest {
   /** Starts a rebuild of {@code partial}, and returns the hold on the fetches of its replay. */
   private static Interceptor<RemoteService.Request>.Hold startRebuild(
       ScriptedJob job, TaskId partial) {
-    Damage.loseState(job.simulation, partial, false);
+    Damage.loseStateAndBackup(job.simulation, partial, false);
     job.simulation.runUntil(partial + " fails", () -> job.getState(partial) == TaskState.FAILED);
     var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
     new RepairOperator(job.simulation, job.simulation.getContext().random(), false)

@@ -43,6 +43,8 @@ class RegressionScheduleTest {
     var ownerPuts = job.holdStoreRequests(job.owner, "put", ".checkpoint");
     job.produceKeyEvents(10 * ScriptedJob.BLOCK_SIZE + 1);
     job.simulation.runFor(5 * SECOND);
+    // Otherwise the margin would keep all input, for tasks that have no backup.
+    job.getInputLog().deleteRecordsBefore(1);
     var sourcePuts = job.holdStoreRequests(ScriptedJob.SOURCE, "put", ".checkpoint");
     ownerPuts.releaseItems();
     job.simulation.getMonitor().enableRetention();

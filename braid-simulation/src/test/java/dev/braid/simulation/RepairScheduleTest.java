@@ -53,20 +53,18 @@ class RepairScheduleTest {
   }
 
   @Test
-  void taskResumesExactlyFromABackupWhileKafkaHasTheLaterRecords() {
+  void taskResumesExactlyFromAnOlderCheckpointWhileKafkaHasTheLaterRecords() {
     SimulatedBucket bucket = job.simulation.getBucket();
     splitKeyAndCheckpoint();
     job.getInputLog().deleteRecordsBefore(2 * ScriptedJob.BLOCK_SIZE);
-    Map<String, byte[]> backup = job.copyObjects(job.owner);
+    Map<String, byte[]> objects = job.copyObjects(job.owner);
     splitKeyAndCheckpoint();
     loseState(job.owner, true);
-    backup.forEach(bucket::putObject);
+    objects.forEach(bucket::putObject);
     job.restartTasks(job.owner);
 
-    startRepairing(false);
-
+    job.readUntilKeyIsCurrent();
     job.assertConverges();
-    assertThat(job.countPath("RESTART of AGGREGATE after STATE_OUTDATED")).isOne();
   }
 
   @Test
@@ -118,7 +116,7 @@ class RepairScheduleTest {
 
   @ParameterizedTest
   @CsvSource({"AGGREGATE, false", "AGGREGATE, true", "PARTIAL, true"})
-  void taskThatIsDeletedWhileItsSourceHasNoStateFailsAndCanRestoreABackup(
+  void taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn(
       TaskKind kind, boolean deletesSourceObjects) {
     TaskId task = kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner;
     splitKeyAndCheckpoint();
@@ -128,7 +126,7 @@ class RepairScheduleTest {
     Damage.loseState(job.simulation, task, true);
     job.simulation.runFor(5 * SECOND);
 
-    assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
+    assertThat(job.getState(task).isPublishing()).isFalse();
 
     backup.forEach(job.simulation.getBucket()::putObject);
     job.restartTasks(task);
@@ -308,7 +306,7 @@ class RepairScheduleTest {
   }
 
   private void loseState(TaskId task, boolean deletesObjects) {
-    Damage.loseState(job.simulation, task, deletesObjects);
+    Damage.loseStateAndBackup(job.simulation, task, deletesObjects);
     job.simulation.runUntil(task + " fails", () -> job.getState(task) == TaskState.FAILED);
   }
 

@@ -339,7 +339,7 @@ class ReplayScheduleTest {
 
   @ParameterizedTest
   @EnumSource(names = {"HELD", "STUCK_RESTORE"})
-  void ownerThatHasLostItsCheckpointsIsNotReplayedFromZero(Outage outage) {
+  void ownerThatHasLostItsCheckpointsIsReplayedOnlyByTheSourceTask(Outage outage) {
     startJobWithUnrecordedCheckpoints();
     startOutage(outage);
     Damage.loseState(job.simulation, job.owner, /* deletesObjects= */ true);
@@ -347,7 +347,8 @@ class ReplayScheduleTest {
 
     assertOwnerWaits();
     endOutage();
-    job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
+    job.readUntilKeyIsCurrent();
+    assertConverges();
   }
 
   @Test
@@ -470,7 +471,7 @@ class ReplayScheduleTest {
         runUntilSourceIs(TaskState.HELD);
       }
       case CORRUPT_CHECKPOINTS -> {
-        Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
+        Damage.loseStateAndBackup(job.simulation, SOURCE, /* deletesObjects= */ false);
         runUntilSourceIs(TaskState.FAILED);
         healingActions.add(this::startRepairing);
       }

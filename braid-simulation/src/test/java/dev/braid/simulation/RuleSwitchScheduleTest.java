@@ -175,7 +175,7 @@ class RuleSwitchScheduleTest {
     upgradeAndPassSwitch();
 
     for (TaskId task : List.of(SOURCE, job.owner)) {
-      Damage.loseState(job.simulation, task, /* deletesObjects= */ false);
+      Damage.loseStateAndBackup(job.simulation, task, /* deletesObjects= */ false);
       job.simulation.runUntil(task + " fails", () -> job.getState(task) == TaskState.FAILED);
     }
     new RepairOperator(job.simulation, job.simulation.getContext().random(), false)

@@ -283,6 +283,8 @@ final class ScriptedJob {
   void runUntilInputIsDeleted() {
     simulation.getMonitor().enableRetention();
     InputLog log = getInputLog();
+    simulation.runFor(SECOND);
+    new BackupOperator(simulation).backUpIdleJob();
     simulation.runUntil("the input is deleted", () -> log.getStartOffset() == log.getEndOffset());
   }
 

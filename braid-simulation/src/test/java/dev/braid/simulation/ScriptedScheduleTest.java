@@ -151,7 +151,7 @@ class ScriptedScheduleTest {
   @ParameterizedTest
   @EnumSource(names = {"SOURCE", "PARTIAL", "AGGREGATE"})
   void taskWhoseAcknowledgedCheckpointIsCorruptFallsBack(TaskKind kind) {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = new ScriptedJob(options -> options.backupIntervalNanos = SECOND);
     TaskId task = kind == TaskKind.AGGREGATE ? job.owner : new TaskId(kind, 0, 0);
     job.simulation.getMonitor().enableRetention();
     job.runWithLoad(4 * SECOND);

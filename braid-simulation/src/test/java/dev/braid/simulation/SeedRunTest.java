@@ -16,7 +16,7 @@ import picocli.CommandLine;
 class SeedRunTest {
   private static final int SEED_COUNT = 500;
 
-  private static final int DAMAGE_SEED_COUNT = 100;
+  private static final int DAMAGE_SEED_COUNT = 200;
   private static final int FAILOVER_SEED_COUNT = 100;
   private static final int OVERLAP_SEED_COUNT = 50;
 
@@ -53,6 +53,7 @@ class SeedRunTest {
           "result producer fenced",
           "fallback to an older checkpoint",
           "restore of an emit limit",
+          "checkpoints destroyed after a backup",
           "input offsets deleted by retention",
           "disk cache read",
           "ranged read of an object",

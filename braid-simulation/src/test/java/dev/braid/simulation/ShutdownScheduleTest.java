@@ -374,7 +374,7 @@ class ShutdownScheduleTest {
     var scans = slowJob.holdKafkaRequests(slowJob.sink, "scan");
     if (rebuildsOwner) {
 
-      Damage.loseState(slowJob.simulation, slowJob.owner, /* deletesObjects= */ false);
+      Damage.loseStateAndBackup(slowJob.simulation, slowJob.owner, /* deletesObjects= */ false);
       new RepairOperator(slowJob.simulation, slowJob.simulation.getContext().random(), true)
           .startRepairing();
     } else {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A skip is stored exactly when it can lower no row (R14). */
 class SkipScheduleTest {
@@ -108,8 +110,9 @@ class SkipScheduleTest {
     job.assertConverges();
   }
 
-  @Test
-  void backupFromBeforeASkipIsRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkpointFromBeforeASkipIsNeverServed(boolean keepsBackup) {
     Map<String, byte[]> backup = job.copyObjects(job.owner);
     job.produceKeyEvents(2);
     job.readUntilKeyIsCurrent();
@@ -123,6 +126,14 @@ class SkipScheduleTest {
     job.copyObjects(job.owner).keySet().forEach(job.simulation.getBucket()::deleteObject);
     backup.forEach(job.simulation.getBucket()::putObject);
 
+    if (keepsBackup) {
+      job.runUntilEpoch(job.owner, 2);
+      job.assertConverges();
+      return;
+    }
+    job.simulation
+        .getBucket()
+        .deleteObject(new BackupOperator(job.simulation).getManifestName(job.owner));
     RepairOutcomes.assertRefused(job);
     job.assertKeyStaysUnavailable(SECOND);
   }

@@ -113,15 +113,18 @@ class SourceLimitTest {
     ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 5 * SECOND);
     TaskMetric margin = TaskMetric.RETENTION_MARGIN_OFFSETS;
     job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE + 4);
+    job.simulation.runFor(SECOND);
+    // Otherwise the margin would keep all input, for tasks that have no backup.
+    job.getInputLog().deleteRecordsBefore(1);
     job.simulation.runUntil("the source trims", () -> job.getMetric(SOURCE, margin) > 0);
     job.runUntilCheckpoint(SOURCE);
-    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE);
+    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE - 1);
 
     job.restartTasks(SOURCE);
     job.runUntilRunning(SOURCE);
     job.simulation.runFor(SECOND);
 
-    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE);
+    assertThat(job.getMetric(SOURCE, margin)).isEqualTo(ScriptedJob.BLOCK_SIZE - 1);
     job.assertConverges();
   }
 

@@ -8,6 +8,8 @@ import dev.braid.state.table.RowMerger;
  * @param prefix the task's object name prefix, ending with a slash
  * @param stateName identifies the job and the task. Each checkpoint holds it, and the store
  *     restores none with another one.
+ * @param requiresStateName whether the job is newer than the releases whose checkpoints have no
+ *     name
  * @param merger the width and merge operation of {@link LazyTable} rows
  * @param residentWidth the number of words in a {@link ResidentTable} row
  * @param residentBlobCount the number of blobs in such a row
@@ -16,6 +18,7 @@ import dev.braid.state.table.RowMerger;
 public record StoreSpecification(
     String prefix,
     String stateName,
+    boolean requiresStateName,
     int epoch,
     RowMerger merger,
     int residentWidth,
@@ -27,6 +30,7 @@ public record StoreSpecification(
     this(
         prefix,
         prefix,
+        /* requiresStateName= */ false,
         epoch,
         merger,
         residentWidth,

@@ -17,15 +17,21 @@ public interface TaskBackup {
 
   /**
    * Copies the older of this epoch's two confirmed checkpoints, unless the backup has it. The store
-   * asks for checkpoints while the epoch has fewer than two. Repeated calls add no work.
+   * asks for checkpoints while the epoch has fewer than two. Repeated calls add no work. Returns
+   * the argument for {@link #hasBackup}.
    */
-  void requestBackup();
+  long requestBackup();
 
   /**
    * Backs up the next checkpoint, for which the store asks for two. Returns the argument for {@link
    * #hasBackup}.
    */
   long requestFreshBackup();
+
+  /**
+   * Like {@link #requestFreshBackup}, and also verifies every object that the backup already has.
+   */
+  long requestVerifiedBackup();
 
   /** Returns whether the backup is this epoch's checkpoint {@code sequence} or a later one. */
   boolean hasBackup(long sequence);

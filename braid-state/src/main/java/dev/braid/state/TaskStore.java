@@ -50,6 +50,16 @@ public interface TaskStore {
 
   TaskBackup getBackup();
 
+  /**
+   * Returns whether the restored checkpoint is the one in the backup, behind which no restore goes.
+   */
+  default boolean isRestoredFromBackup() {
+    return getRestoredCheckpoint().isPresent()
+        && getRestoredCheckpoint()
+            .map(RestoredCheckpoint::id)
+            .equals(getBackup().getCheckpoint().map(RestoredCheckpoint::id));
+  }
+
   LazyTable getLazyTable();
 
   ResidentTable getResidentTable();

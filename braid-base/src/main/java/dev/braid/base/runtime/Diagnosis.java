@@ -47,7 +47,7 @@ public record Diagnosis(
     TOPIC_CHANGED,
     /** A user-defined function has failed, and no single record is known as the cause. */
     FUNCTION_FAILED,
-    /** The restored checkpoint is older than one that the task had acknowledged, as a backup is. */
+    /** Only earlier releases reported this, for a checkpoint before an acknowledged one. */
     STATE_OUTDATED,
     /** A result topic belongs to another cluster, whose store this cluster has a copy of. */
     TOPIC_IN_USE,
@@ -57,7 +57,7 @@ public record Diagnosis(
     EXPIRED_ROWS_LOST,
     /** An owner's state predates the reset of a partial task, whose events no replay restores. */
     SPLIT_EVENTS_LOST,
-    /** Like {@link #STATE_OUTDATED}, but the replay would cross a range that a source omits. */
+    /** The replay from the restored checkpoint would cross a range that a source omits. */
     STATE_PRECEDES_GAP
   }
 

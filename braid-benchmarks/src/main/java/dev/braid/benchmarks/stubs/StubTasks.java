@@ -153,6 +153,12 @@ final class StubTasks implements LocalTasks {
   }
 
   @Override
+  public CompletableFuture<List<TaskId>> pollBackups(int jobId, long requestId) {
+    return CompletableFuture.failedFuture(
+        HttpException.ofUnavailable("a stub worker has no state"));
+  }
+
+  @Override
   public CompletableFuture<List<TaskStatistics>> collectStatistics() {
     return loop.submitQuery(
         () ->
@@ -232,8 +238,10 @@ final class StubTasks implements LocalTasks {
                 /* leaderEpoch= */ -1,
                 CREDIT_BYTES,
                 /* retainedCursor= */ 0,
+                DeltaStatus.NO_BACKUP,
                 /* isRecovering= */ false,
-                /* mayBeTruncated= */ false));
+                /* mayBeTruncated= */ false,
+                /* isRestoring= */ false));
       }
     }
   }

@@ -14,6 +14,7 @@ public enum Scenario {
   LOCAL_RECOVERY(TaskScenarios::traceRecoveryReads),
   CHECKPOINT_CORRUPT(TaskScenarios::corruptNewestCheckpoints),
   TASKS_REBUILT(TaskScenarios::rebuildTasks),
+  BACKUPS_RESTORED(TaskScenarios::restoreBackups),
   SINK_KILLED(NodeScenarios::killSinkInTransaction),
   COORDINATOR_LOST(NodeScenarios::loseEachCoordinator),
   MAJORITY_LOST(NodeScenarios::loseMajority),

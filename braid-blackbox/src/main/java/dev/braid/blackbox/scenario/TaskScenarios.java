@@ -30,6 +30,8 @@ final class TaskScenarios {
   private static final List<String> STATEFUL_KINDS = List.of("source", "partial", "aggregate");
   private static final FileTime UNREAD_TIME = FileTime.fromMillis(0);
 
+  private static final Duration FIRST_BACKUP_TIMEOUT = Duration.ofMinutes(4);
+
   private TaskScenarios() {}
 
   /** IsolationChecker requires each event of the other partitions. */
@@ -116,13 +118,44 @@ final class TaskScenarios {
                     List.of(),
                     List.of(task.id()),
                     false,
-                    () -> corruptCheckpoints(run, task, 1));
+                    () -> corruptCheckpoints(run, task, 1, /* corruptsBackup= */ false));
             run.getInjector().waitForRecovery();
           }
         });
   }
 
-  /** The first and the last task of each kind lose all their checkpoints. */
+  /**
+   * A task of each kind loses all its checkpoints, and replays from its backup without a repair.
+   */
+  static void restoreBackups(LocalRun run) throws Exception {
+    Thread.sleep(FIRST_CHECKPOINT_MILLIS);
+    for (String kind : STATEFUL_KINDS) {
+      Task task = run.getInjector().getTasks(kind).get(0);
+      Path manifest = getBackupDirectory(run, task).resolve("manifest");
+      run.checkFigure(
+          RecorderClock.waitUntil(FIRST_BACKUP_TIMEOUT, () -> Files.exists(manifest)),
+          task.id() + " has a backup");
+      Thread.sleep(FIRST_CHECKPOINT_MILLIS);
+      run.getInjector()
+          .recordFault(
+              "restore " + task.id(),
+              List.of(),
+              List.of(task.id()),
+              false,
+              () -> {
+                corruptCheckpoints(run, task, Integer.MAX_VALUE, /* corruptsBackup= */ false);
+                run.getInjector().waitForRecovery();
+              });
+    }
+  }
+
+  private static Path getBackupDirectory(LocalRun run, Task task) {
+    return run.cluster
+        .getStorageDirectory()
+        .resolve(task.storagePrefix().replaceFirst("jobs/", "backups/"));
+  }
+
+  /** The first and the last task of each kind lose all their checkpoints and their backups. */
   static void rebuildTasks(LocalRun run) throws Exception {
     Thread.sleep(FIRST_CHECKPOINT_MILLIS);
     for (String kind : STATEFUL_KINDS) {
@@ -143,7 +176,7 @@ final class TaskScenarios {
 
   private static void rebuildTask(LocalRun run, Task task) throws Exception {
     JobClient job = run.recorder.getJobClient();
-    corruptCheckpoints(run, task, Integer.MAX_VALUE);
+    corruptCheckpoints(run, task, Integer.MAX_VALUE, /* corruptsBackup= */ true);
     run.checkFigure(
         RecorderClock.waitUntil(TIMEOUT, () -> job.hasState("failed")), task.id() + " must fail");
     long startMillis = RecorderClock.getMillis();
@@ -153,7 +186,8 @@ final class TaskScenarios {
         "it ran " + (RecorderClock.getMillis() - startMillis) + " ms after the repair");
   }
 
-  private static void corruptCheckpoints(LocalRun run, Task task, int maxCount) throws Exception {
+  private static void corruptCheckpoints(
+      LocalRun run, Task task, int maxCount, boolean corruptsBackup) throws Exception {
     if (!run.recorder.getJobClient().restartTask(task.id(), 2 * TRANSIT_MILLIS)) {
       throw new IOException("The restart of " + task.id() + " was not confirmed");
     }
@@ -163,12 +197,9 @@ final class TaskScenarios {
             .filter(file -> file.toString().endsWith(".checkpoint"))
             .sorted()
             .toList();
-    if (maxCount == Integer.MAX_VALUE) {
-      // With a periodic backup, the task would need no rebuild.
-      Files.deleteIfExists(
-          run.cluster
-              .getStorageDirectory()
-              .resolve(task.storagePrefix().replaceFirst("jobs/", "backups/") + "manifest"));
+    if (corruptsBackup) {
+      Path directory = getBackupDirectory(run, task);
+      Files.write(Files.createDirectories(directory).resolve("manifest"), new byte[100]);
     }
     int corruptCount = Math.min(maxCount, checkpoints.size());
     for (Path file : checkpoints.subList(checkpoints.size() - corruptCount, checkpoints.size())) {

@@ -268,6 +268,14 @@ public final class BraidClient {
     return transport.sendRequest(new ApiRequest("POST", target, "", false, CHANGE_TIMEOUT));
   }
 
+  /**
+   * Starts the backup {@code requestId} of the job unless it has begun, and returns its progress.
+   */
+  public JsonNode pollBackup(String job, long requestId) {
+    String target = formatJobPath(job) + "/backup?request_id=" + requestId;
+    return transport.sendRequest(new ApiRequest("POST", target, "", true, REQUEST_TIMEOUT));
+  }
+
   public KeyPath getPath(String job, String view, String key) {
     JsonNode path = getJson(formatViewPath(job, view) + "/paths/" + encodeSegment(key));
     return Json.MAPPER.convertValue(path, KeyPath.class);

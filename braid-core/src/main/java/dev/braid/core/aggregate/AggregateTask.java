@@ -307,6 +307,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
+  public boolean mayCheckpoint() {
+    return deltas.mayCheckpoint();
+  }
+
+  @Override
   public Checkpointer.Urgency getUrgency() {
     if (hasUncapturedReset) {
       return Checkpointer.Urgency.IMMEDIATE;

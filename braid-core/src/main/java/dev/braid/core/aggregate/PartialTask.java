@@ -194,6 +194,11 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   }
 
   @Override
+  public boolean mayCheckpoint() {
+    return deltas.mayCheckpoint();
+  }
+
+  @Override
   public Checkpointer.Urgency getUrgency() {
     return expiry == null
         ? deltas.getUrgency()
@@ -205,7 +210,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     return new PartialMetadata(
         deltas.captureCursors(),
         changes.captureState(),
-        deltas.mayPrecedeLostState(),
+        /* mayPrecedeLostState= */ false,
         expiry == null ? null : expiry.captureState());
   }
 

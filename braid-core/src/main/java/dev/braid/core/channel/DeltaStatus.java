@@ -11,9 +11,11 @@ import dev.braid.base.bytes.ByteWriter;
  * @param creditBytes the source may start a frame while it has sent fewer delta bytes on the
  *     subscription; both counts wrap around, so only their difference has a meaning
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
+ * @param backupCursor the cursor in the receiver's backup, or {@link #NO_BACKUP} (R15)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
  * @param mayBeTruncated whether no source has reported {@link TruncationStatus#EXCLUDED} to the
  *     receiver since that head
+ * @param isRestoring whether the receiver replays from its backup, and so yields to recoveries
  */
 public record DeltaStatus(
     Subscription subscription,
@@ -21,9 +23,13 @@ public record DeltaStatus(
     int leaderEpoch,
     int creditBytes,
     long retainedCursor,
+    long backupCursor,
     boolean isRecovering,
-    boolean mayBeTruncated)
+    boolean mayBeTruncated,
+    boolean isRestoring)
     implements Payload {
+  public static final long NO_BACKUP = -1;
+
   public static DeltaStatus readFrom(ByteReader reader) {
     return new DeltaStatus(
         Subscription.readFrom(reader),
@@ -31,6 +37,8 @@ public record DeltaStatus(
         (int) reader.readSignedVarLong(),
         (int) reader.readVarLong(),
         reader.readVarLong(),
+        reader.readSignedVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean());
   }
@@ -42,7 +50,9 @@ public record DeltaStatus(
     writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(Integer.toUnsignedLong(creditBytes));
     writer.writeVarLong(retainedCursor);
+    writer.writeSignedVarLong(backupCursor);
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(mayBeTruncated);
+    writer.writeBoolean(isRestoring);
   }
 }

@@ -1,11 +1,11 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
@@ -105,13 +105,9 @@ final class RepairOperation implements Operation<JobTopology> {
   }
 
   private static CheckpointRecord repairRecord(CheckpointRecord record, TaskReport failure) {
-    return switch (failure.diagnosis().kind()) {
-      case STATE_LOST -> record.withoutCheckpoints();
-
-      case STATE_OUTDATED ->
-          failure.task().kind() == TaskKind.PARTIAL ? record.withOutdatedCheckpoints() : record;
-      default -> record;
-    };
+    return failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST
+        ? record.withoutCheckpoints()
+        : record;
   }
 
   private static List<String> listResultTopicIds(JobTopology job) {

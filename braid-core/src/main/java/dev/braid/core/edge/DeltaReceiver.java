@@ -38,6 +38,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +63,17 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final EntryApplier deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
-  private final BackupCheck backupCheck;
+  private final BackupCursors backupCursors;
   private final PassedGaps passedGaps;
   private final String viewName;
+
+  /** Whether this epoch has started from a state before its last checkpoints. */
+  private boolean isRestoring;
+
+  /** The partitions in which a restoring task has yet to see that Kafka can serve its replay. */
+  private final BitSet unservedPartitions = new BitSet(0);
+
+  private final boolean sealsWindows;
 
   /** Null unless the view has a retention. */
   private final @Nullable InputProgress inputProgress;
@@ -134,6 +143,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     this.edgeProgress = new EdgeProgress(context);
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
     this.viewName = view.name();
+    this.isRestoring = ReplayCheck.hasLostState(context, store);
+    this.sealsWindows = context.getTopology().sealsWindows(context.getId());
     this.inputProgress =
         view.findExpiringWindow().isEmpty()
             ? null
@@ -142,7 +153,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(stored);
     this.fallbackCompleteThroughMillis = stored.completeThroughMillis();
-    this.backupCheck = new BackupCheck(context, store, cursors, group);
+    this.backupCursors = new BackupCursors(context, store.getBackup(), cursors, group);
     this.passedGaps = new PassedGaps(context, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
@@ -150,7 +161,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   /** Takes the barrier. Heads count only on the subscriptions that are opened from here on. */
   public void start() {
-    backupCheck.checkAtStart();
+    long[] restoredCursors =
+        IntStream.range(0, cursors.size()).mapToLong(cursors::getCaptured).toArray();
+    isRestoring |= ReplayCheck.hasLostState(context, store);
+    ReplayCheck.checkReplay(context, store, restoredCursors, isRestoring);
+    unservedPartitions.set(0, cursors.size(), isRestoring);
     passedGaps.checkRestoredCursors(store.getRestoredCheckpoint().isPresent());
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
@@ -162,19 +177,17 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return barrier != null;
   }
 
-  /** Returns whether the task may have restored a backup that its sources will not refuse. */
-  public boolean mayBeOutdated() {
-    return backupCheck.mayBeOutdated();
-  }
-
-  /** Returns whether this partial task may have yet to replay events that it had once saved. */
-  public boolean mayPrecedeLostState() {
-    return !hasPassedBarrier() && backupCheck.mayPrecedeLostState();
-  }
-
-  /** Declares that the restored checkpoint was captured while {@link #mayPrecedeLostState}. */
+  /** Declares that an earlier release captured the checkpoint during a replay of lost state. */
   public void resumeReplay() {
-    backupCheck.resumeReplay();
+    isRestoring = true;
+  }
+
+  /**
+   * See {@link dev.braid.core.task.Checkpointer.Subject#mayCheckpoint}. A full store takes no frame
+   * until a checkpoint.
+   */
+  public boolean mayCheckpoint() {
+    return unservedPartitions.isEmpty() || store.isFull();
   }
 
   /** Returns whether the task has two checkpoints, so that a successor finds at least one. */
@@ -201,8 +214,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return mayFollowUncleanElection;
   }
 
+  /** A skipped checkpoint may have sealed a window to which this epoch adds events (R15). */
   public boolean hasPassedBarrier() {
-    return barrier != null && barrier.isPassed();
+    return barrier != null
+        && barrier.isPassed()
+        && (!sealsWindows || store.getBackup().abandonSkippedCheckpoints());
   }
 
   /**
@@ -228,10 +244,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         barrier.addPartitions(cursors.size());
       }
     }
-    backupCheck.handlePlacement();
-    if (isStarted() && !hasPassedBarrier()) {
-      backupCheck.checkSourceGaps();
-    }
     haltedPartitions =
         context.getPlacement().listInputLosses().stream()
             .map(InputLoss::task)
@@ -251,9 +263,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   public void handleFrame(int partition, DeltaFrame frame, SourceProgress progress) {
     if (!acceptFrame(partition, frame.subscription(), progress.replayNumber())) {
       return;
-    }
-    if (progress.replayNumber() > 0 && isRecovering(partition)) {
-      backupCheck.handleReplay(progress);
     }
     boolean isNotice = !frame.deltas().hasRemaining();
     if (!deferredFrames.offerFrame(partition, frame, progress, !hasCaughtUp() && !isNotice)) {
@@ -287,7 +296,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       isRestoreVerified = true;
       subscriptions.sendAllStatuses();
     }
+    if (backupCursors.pollChange()) {
+      subscriptions.sendAllStatuses();
+    }
     if (isStarted() && isRestoreVerified) {
+      backupCursors.maybeReplaceBackupBeforeGap();
       passedGaps.updateCount();
     }
     deferredFrames.applyFrames();
@@ -338,7 +351,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** From now on, asks for checkpoints until both retained ones hold the current cursors. */
   public FinalCheckpoint prepareFinalCheckpoint() {
     isStopping = true;
-    return FinalCheckpoint.of(cursors.areRetained(), hasPassedBarrier());
+    return FinalCheckpoint.of(backupCursors.prepareFinalBackup(), hasPassedBarrier());
   }
 
   public void abandonFinalCheckpoint() {
@@ -402,8 +415,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         cursors.getLeaderEpoch(partition),
         creditBytes[partition],
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
+        backupCursors.getCursor(partition),
         isRecovering(partition),
-        uncheckedPartitions.get(partition));
+        uncheckedPartitions.get(partition),
+        isRecovering(partition) && isRestoring);
   }
 
   private boolean hasUnsavedHaltedPartition() {
@@ -472,6 +487,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     }
     long previousMillis = completeThroughMillis[partition];
     recordProgress(partition, progress);
+    if (frame.toOffset() > cursor || !isRecovering(partition)) {
+      unservedPartitions.clear(partition);
+    }
     if (frame.toOffset() > cursor || completeThroughMillis[partition] != previousMillis) {
       edgeProgress.recordProgress(partition, cursors.size());
     }
@@ -533,20 +551,16 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     Diagnosis loss = refusal.diagnosis();
     int partition = loss.partition();
     if (loss.kind() == Diagnosis.Kind.STATE_LOST) {
-      backupCheck.checkRewindIsPermitted(refusal);
-      // The next status repeats the subscription, and the source may know of the repair by then.
-      return;
-    }
-    boolean isSkipPermitted =
-        loss.toOffset() > loss.fromOffset()
-            && repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset());
-    if (!hasPassedBarrier()) {
-      backupCheck.checkSkipKeepsSlots(refusal);
-    }
-    if (!isSkipPermitted) {
-      if (!hasPassedBarrier()) {
-        backupCheck.checkReplayReplacesState(refusal);
+      if (repairs.permitsRewind(context.getId())
+          && !repairs.hasUnacceptedGapAfter(
+              context.getId(), getSender(partition), cursors.get(partition))) {
+        // The next status repeats the subscription, and the source may know of the repair by then.
+        return;
       }
+      throw new PermanentFailureException(refusal.cause(), Diagnosis.ofKind(loss.kind()));
+    }
+    if (loss.toOffset() <= loss.fromOffset()
+        || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
       throw new PermanentFailureException(refusal.cause(), loss);
     }
     // Frames before the gap may be deferred or lost.

@@ -64,7 +64,7 @@ public final class PassedGaps {
         "the task's saved state ends at offset %d of partition %d, before an accepted gap that its checkpoints had already passed"
             .formatted(JobOffsets.toKafkaOffset(cursors.getCaptured(partition)), partition),
         Diagnosis.ofKind(
-            hasCheckpoint && BackupCheck.mayReplayAcrossGap(context.getId())
+            hasCheckpoint && context.getId().kind() != TaskKind.PARTIAL
                 ? cause
                 : Diagnosis.Kind.STATE_LOST));
   }

@@ -12,6 +12,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.metadata.BackupMetadata;
 import dev.braid.core.sink.SinkTask;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.ReusedEpochException;
@@ -126,7 +127,7 @@ final class LoadedTask {
     if (store != null && !isLoadedAfterFence) {
       checks.add(store::checkNoNewerCheckpoint);
     }
-    if (store != null && sealsWindows() && !context.isFirstEpoch()) {
+    if (store != null && loadedTopology.sealsWindows(context.getId()) && !context.isFirstEpoch()) {
       checks.add(store.getBackup()::fenceManifest);
     }
     if (checks.isEmpty()) {
@@ -141,6 +142,31 @@ final class LoadedTask {
           }
         };
     checks.forEach(check -> check.accept(onCheck));
+  }
+
+  /**
+   * Names the damage as the cause of {@code failure}, if the task has replaced unreadable
+   * checkpoints and Kafka has deleted input of its replay.
+   */
+  PermanentFailureException explainReplayFailure(PermanentFailureException failure) {
+    if (store == null || task == null || failure.getDiagnosis().kind() != Diagnosis.Kind.DELETED) {
+      return failure;
+    }
+
+    boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
+    boolean areCheckpointsDeleted =
+        !hasCheckpoint
+            && context.getPlacement().getCheckpointRecord(context.getId()).hasCheckpoints();
+    if (store.describeDamage().isEmpty() && !areCheckpointsDeleted) {
+      return failure;
+    }
+    return new PermanentFailureException(
+        "the task has lost its checkpoints (%.250s), and Kafka has deleted input that it needs %s: %s"
+            .formatted(
+                store.describeDamage().orElse("none is left under its storage prefix"),
+                hasCheckpoint ? "after its backup" : "because it has no backup",
+                failure.getMessage()),
+        Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
   }
 
   /** Returns the backup of a task that is restored and has state. */
@@ -173,16 +199,14 @@ final class LoadedTask {
     }
   }
 
-  private boolean sealsWindows() {
-    TaskId id = context.getId();
-    return id.kind() == TaskKind.AGGREGATE
-        && loadedTopology.plan().views().get(id.stage()).findExpiringWindow().isPresent();
-  }
-
   private BackupSpecification.Fallback chooseFallback() {
-    return isLoadedAfterFence
+    if (!isLoadedAfterFence) {
+      return BackupSpecification.Fallback.NONE;
+    }
+    JobTopology job = context.getPlacement().getTopology();
+    return job.origin() != null || job.sealsWindows(context.getId())
         ? BackupSpecification.Fallback.BACKUP
-        : BackupSpecification.Fallback.NONE;
+        : BackupSpecification.Fallback.BACKUP_OR_EMPTY;
   }
 
   private boolean pollOwnershipCheck(TaskStore restoredStore) {
@@ -236,6 +260,13 @@ final class LoadedTask {
         + (resetCount == 0 ? "" : "/reset-" + resetCount);
   }
 
+  /** Release 0.4.0 has introduced both state names and positive language versions. */
+  private static boolean hasOnlyNamedCheckpoints(JobTopology topology, TaskId id) {
+    int view =
+        id.kind() == TaskKind.SOURCE ? topology.getGroup(id.stage()).firstView() : id.stage();
+    return topology.plan().views().get(view).languageVersion() > 0;
+  }
+
   static StoreSpecification specifyStore(
       JobTopology topology, TaskId id, int epoch, BackupSpecification.Fallback fallback) {
     OwnedRowLayout layout = OwnedRowLayout.of(topology.plan(), id.stage());
@@ -243,6 +274,7 @@ final class LoadedTask {
     return new StoreSpecification(
         topology.getStoragePrefix(id),
         getStateName(topology, id),
+        hasOnlyNamedCheckpoints(topology, id),
         epoch,
         id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
         residentRowCount * layout.view().getWidth(),
@@ -251,6 +283,7 @@ final class LoadedTask {
         new BackupSpecification(
             topology.getBackupPrefix(id),
             id.kind() == TaskKind.SOURCE ? SOURCE_BACKUPS_PER_INTERVAL : 1,
-            fallback));
+            fallback,
+            metadata -> BackupMetadata.summarizeMetadata(metadata, topology, id)));
   }
 }

@@ -23,11 +23,10 @@ final class RepairAdvice {
           case EXTERNAL -> "Remove the cause, then run " + repair;
           case FUNCTION_FAILED ->
               "To try again, run " + repair + ". A corrected function needs a new job";
-          case STATE_OUTDATED -> "To replay from this older checkpoint, run " + repair;
           case TOPIC_IN_USE ->
               "If the other cluster is gone for good, run `braid repair %s --take-over`"
                   .formatted(job.name());
-          case STATE_LOST -> "To rebuild the task from Kafka, run " + repair;
+          case STATE_LOST, STATE_OUTDATED -> "To rebuild the task from Kafka, run " + repair;
           case EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
           case TRUNCATED ->

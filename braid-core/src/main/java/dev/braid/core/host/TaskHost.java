@@ -219,6 +219,17 @@ public final class TaskHost {
     return runner != null;
   }
 
+  /**
+   * Asks the job's publishing tasks for a backup, once for each {@code requestId}, and returns
+   * those that have completed it.
+   */
+  public List<TaskId> pollBackups(int jobId, long requestId) {
+    return runners.values().stream()
+        .filter(runner -> runner.getAssignment().jobId() == jobId && runner.pollBackup(requestId))
+        .map(runner -> runner.getAssignment().task())
+        .toList();
+  }
+
   /** Returns the number of tasks that run or are preloaded here. */
   public int countTasks() {
     return runners.size() + preloaders.size() + earlyLoads.countLoads();

@@ -20,6 +20,7 @@ import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.TaskBackup;
 import dev.braid.state.UnreadableSegmentException;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -49,6 +50,7 @@ final class TaskRunner {
    */
   private final @Nullable BaseCopyRunner baseCopy;
 
+  private final BackupRequests backupRequests = new BackupRequests();
   private TaskAssignment assignment;
   private JobPlacement placement;
   private TaskState state = TaskState.RESTORING;
@@ -103,6 +105,20 @@ final class TaskRunner {
     loaded = early.transferLoad(this::handleEvent);
     hasLoadedBeforeFence = loaded != null;
     handleLoadedEvent(current -> current.handlePlacement(placement));
+  }
+
+  TaskAssignment getAssignment() {
+    return assignment;
+  }
+
+  /** See {@link TaskHost#pollBackups}. */
+  boolean pollBackup(long requestId) {
+    return state.isPublishing()
+        && loaded != null
+        && loaded
+            .findBackup()
+            .filter(backup -> backupRequests.pollBackup(backup, requestId))
+            .isPresent();
   }
 
   int getEpoch() {
@@ -353,7 +369,8 @@ final class TaskRunner {
     stopActivity = activity;
     if (nowNanos >= activity.getNextCheckNanos()
         && (activity.checkActivity(nowNanos, collectStatistics(), task.countScanSteps())
-            || current.isWritingCheckpoint())) {
+            || current.isWritingCheckpoint()
+            || current.findBackup().filter(TaskBackup::isCopying).isPresent())) {
       setStopProgress(stopProgress.countActivity());
     }
     deadlineNanos = Math.min(deadlineNanos, activity.getNextCheckNanos());
@@ -442,7 +459,10 @@ final class TaskRunner {
         discardLoadedTask();
         deadlineNanos = 0;
       } else if (failure instanceof PermanentFailureException permanent) {
-        failTask(permanent);
+        failTask(
+            loaded == null || state != TaskState.CATCHING_UP
+                ? permanent
+                : loaded.explainReplayFailure(permanent));
       } else {
         LOGGER.error(
             "Task {} epoch {} has crashed and will restart", getName(), getEpoch(), failure);

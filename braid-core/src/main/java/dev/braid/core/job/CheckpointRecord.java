@@ -77,11 +77,6 @@ public record CheckpointRecord(
         Math.max(releasedEmitLimit, other.releasedEmitLimit));
   }
 
-  /** Returns the record of a partial task that a repair resumes from a backup. */
-  public CheckpointRecord withOutdatedCheckpoints() {
-    return new CheckpointRecord(false, passedGapCount, horizonMillis, releasedEmitLimit);
-  }
-
   /** Returns the record of a task that a repair rebuilds. */
   public CheckpointRecord withoutCheckpoints() {
     return new CheckpointRecord(false, 0, horizonMillis, releasedEmitLimit);

@@ -351,6 +351,12 @@ public record JobTopology(
     return "backups/" + formatTaskPath(task);
   }
 
+  /** Returns whether {@code task} owns windows that expire (R13). */
+  public boolean sealsWindows(TaskId task) {
+    return task.kind() == TaskKind.AGGREGATE
+        && plan.views().get(task.stage()).findExpiringWindow().isPresent();
+  }
+
   private String formatTaskPath(TaskId task) {
     String taskName = getTaskName(task);
     byte[] nameBytes = taskName.getBytes(StandardCharsets.UTF_8);

@@ -1,6 +1,5 @@
 package dev.braid.core.metadata;
 
-import dev.braid.base.bytes.ByteReader;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
@@ -9,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checkpoint metadata of a partial task.
  *
- * @param mayPrecedeLostState whether the task had yet to replay events that it had once saved
+ * @param mayPrecedeLostState whether the task had yet to replay events that it had once saved. Only
+ *     earlier releases stored that.
  * @param expiry null unless the view has a retention
  */
 public record PartialMetadata(
@@ -33,7 +33,7 @@ public record PartialMetadata(
     return new PartialMetadata(
         sections.readSection(Section.CURSORS, StoredCursors::readFrom),
         sections.readSection(Section.CHANGE_LOG, StoredChangeLog::readFrom),
-        sections.readSection(Section.MAY_PRECEDE_LOST_STATE, ByteReader::readBoolean),
+        /* mayPrecedeLostState= */ false,
         sections
             .readOptionalSection(Section.PARTIAL_EXPIRY, StoredPartialExpiry::readFrom)
             .orElse(null));
@@ -42,8 +42,7 @@ public record PartialMetadata(
   void writeSections(SectionWriter sections) {
     sections.writeSection(Section.CURSORS, cursors::writeTo);
     sections.writeSection(Section.CHANGE_LOG, changeLog::writeTo);
-    sections.writeSection(
-        Section.MAY_PRECEDE_LOST_STATE, writer -> writer.writeBoolean(mayPrecedeLostState));
+
     if (expiry != null) {
       sections.writeSection(Section.PARTIAL_EXPIRY, expiry::writeTo);
     }

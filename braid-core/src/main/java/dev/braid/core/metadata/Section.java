@@ -15,7 +15,6 @@ enum Section {
   CURSORS(32),
 
   CHANGE_LOG(64),
-  MAY_PRECEDE_LOST_STATE(65),
   PARTIAL_EXPIRY(66),
 
   SLOTS(96),

@@ -136,11 +136,10 @@ public final class RepairPlanner {
   private void repairTask(TaskReport failure) {
     TaskId task = failure.task();
     switch (failure.diagnosis().kind()) {
-      case STATE_LOST -> {
+      case STATE_LOST, STATE_OUTDATED -> {
         checkRebuildIsExact(task, failure.diagnosis());
         rebuildCounts.merge(task.pack(), 1, Integer::sum);
       }
-      case STATE_OUTDATED -> rebuildCounts.putIfAbsent(task.pack(), 0);
       case DELETED, UNREADABLE, TRUNCATED, DIVERGED, STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST ->
           throw new RepairRefusedException(
               job,

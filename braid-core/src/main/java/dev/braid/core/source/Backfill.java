@@ -80,7 +80,7 @@ final class Backfill {
   /** The size of the last piece, while the buffer may not evict it. */
   private long pinnedBytes;
 
-  /** Whether the reader's last piece was for rebuilt receivers only. */
+  /** Whether the reader's last piece was for restoring receivers only. */
   private boolean isReadingForRebuild;
 
   private int permitCount;
@@ -203,11 +203,11 @@ final class Backfill {
     long offset = findRecoveryOffset();
     return offset != NONE || isRecoveryAwaitingCredit()
         ? offset
-        : findLowestMissingOffset(receivers::isRebuilt);
+        : findLowestMissingOffset(receivers::isRestoring);
   }
 
   private long findRecoveryOffset() {
-    return findLowestMissingOffset(receiver -> !receivers.isRebuilt(receiver));
+    return findLowestMissingOffset(receiver -> !receivers.isRestoring(receiver));
   }
 
   /**
@@ -218,7 +218,7 @@ final class Backfill {
     for (int receiver = receivers.findNextBehind(0);
         receiver >= 0 && context.getNanos() < pieceExpiryNanos;
         receiver = receivers.findNextBehind(receiver + 1)) {
-      if (!receivers.isRebuilt(receiver)
+      if (!receivers.isRestoring(receiver)
           && !receivers.hasCredit(receiver)
           && receivers.getCursor(receiver) == pieceToOffset) {
         return true;

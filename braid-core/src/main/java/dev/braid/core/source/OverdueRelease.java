@@ -3,11 +3,13 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.TaskStore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Releases an emit limit that the cluster state does not release in time, so that a source does not
- * depend on a coordinator's write (R7). It deletes the checkpoints that hold the limit, so no
- * deletion of other objects can make a successor restore it.
+ * depend on a coordinator's write (R7). It deletes the checkpoints that hold the limit, and backs
+ * up a later one. No successor restores a checkpoint before the backup, so the limit cannot return
+ * unless the store loses the backup and also undoes a deletion.
  */
 final class OverdueRelease {
   /** Exceeds the interval for which the coordinators of 40,000 tasks collect records. */
@@ -18,6 +20,11 @@ final class OverdueRelease {
   private long lastRecordedLimit;
   private long recordDeadlineNanos = Clock.NEVER;
   private boolean isDeleting;
+
+  /** The limit that is released once the deletion has ended and the backup holds a later one. */
+  private @Nullable PendingRelease pendingRelease;
+
+  private record PendingRelease(long limit, long backupSequence) {}
 
   OverdueRelease(TaskStore store, EmitLimit emitLimit) {
     this.store = store;
@@ -43,15 +50,19 @@ final class OverdueRelease {
       lastRecordedLimit = recordedLimit;
     }
     long unretainedLimit = emitLimit.getUnretainedLimit();
-    if (!isDeleting
+    if (pendingRelease == null
         && isOverdue(position, nowNanos)
         && emitLimit.getStoredLimit() <= unretainedLimit) {
       isDeleting = true;
-      store.deleteSupersededCheckpoints(
-          () -> {
-            isDeleting = false;
-            emitLimit.releaseLimits(unretainedLimit, position);
-          });
+      pendingRelease = new PendingRelease(unretainedLimit, store.getBackup().requestBackup());
+      store.deleteSupersededCheckpoints(() -> isDeleting = false);
+    }
+    if (pendingRelease != null
+        && !isDeleting
+        && store.getBackup().hasBackup(pendingRelease.backupSequence())) {
+      emitLimit.releaseLimits(pendingRelease.limit(), position);
+      pendingRelease = null;
+      return nowNanos;
     }
     return nowNanos < recordDeadlineNanos ? recordDeadlineNanos : Clock.NEVER;
   }

@@ -11,13 +11,17 @@ import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.edge.Subscribers;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 
 /**
  * What a source knows of each receiver, in parallel arrays.
@@ -28,6 +32,8 @@ import java.util.function.IntPredicate;
  * applied all sent frames.
  */
 final class Receivers {
+  private static final long UNKNOWN_CURSOR = Long.MIN_VALUE;
+
   private final TaskContext context;
   private final ReceiverIndex index;
   private final Subscribers subscribers;
@@ -36,6 +42,9 @@ final class Receivers {
   /** The receivers that have been behind ever since they subscribed. */
   private final BitSet recoveringReceivers = new BitSet();
 
+  /** The receivers that replay what their lost checkpoints had covered, until they are live. */
+  private final BitSet restoringReceivers = new BitSet(0);
+
   private final LeaderEpochHistory leaderEpochs;
   private final long[] cursors;
 
@@ -43,6 +52,7 @@ final class Receivers {
   private final int[] cursorLeaderEpochs;
 
   private final long[] retainedCursors;
+  private final long[] backupCursors;
 
   // These three wrap around, and are only subtracted.
   private final int[] sentBytes;
@@ -60,6 +70,8 @@ final class Receivers {
     this.cursors = new long[index.size()];
     this.cursorLeaderEpochs = new int[index.size()];
     this.retainedCursors = new long[index.size()];
+    this.backupCursors = new long[index.size()];
+    Arrays.fill(backupCursors, UNKNOWN_CURSOR);
     this.sentBytes = new int[index.size()];
     this.creditBytes = new int[index.size()];
     this.heardMillis = new int[index.size()];
@@ -79,12 +91,16 @@ final class Receivers {
     if (match == Subscribers.Match.STALE) {
       return -1;
     }
+    backupCursors[receiver] = status.backupCursor();
     if (match == Subscribers.Match.NEW) {
       subscribedAggregateCount += !wasSubscribed && index.isAggregate(receiver) ? 1 : 0;
       cursors[receiver] = status.cursor();
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
       recoveringReceivers.set(receiver);
+      if (status.isRestoring() || status.cursor() < retainedCursors[receiver]) {
+        restoringReceivers.set(receiver);
+      }
       if (mayRewind(receiver)) {
         retainedCursors[receiver] = Math.min(retainedCursors[receiver], status.cursor());
       }
@@ -93,6 +109,7 @@ final class Receivers {
       creditBytes[receiver] = status.creditBytes();
     }
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
+
     heardMillis[receiver] = toWrappingMillis(context.getNanos());
     return match == Subscribers.Match.NEW ? receiver : -1;
   }
@@ -128,18 +145,40 @@ final class Receivers {
     return subscribers.isSubscribed(receiver);
   }
 
-  /** Returns whether a repair has replaced the receiver's checkpoints. */
-  boolean isRebuilt(int receiver) {
+  boolean isRestoring(int receiver) {
+    return restoringReceivers.get(receiver) || isRebuilt(receiver);
+  }
+
+  private boolean isRebuilt(int receiver) {
     return context.getTopology().repairs().permitsRewind(index.getTask(receiver));
   }
 
-  /** Returns whether the receiver may be served from its cursor, even below the trim offset. */
+  /**
+   * Returns each {@link DeltaStatus#backupCursor}, or nothing until all receivers have sent one.
+   */
+  Optional<LongStream> streamBackupCursors() {
+    return Arrays.stream(backupCursors).anyMatch(cursor -> cursor == UNKNOWN_CURSOR)
+        ? Optional.empty()
+        : Optional.of(Arrays.stream(backupCursors));
+  }
+
+  /**
+   * Returns whether the receiver may be served from its cursor, even below the trim offset. Without
+   * a backup or a repair, only that offset may reveal that a replay would return expired windows or
+   * lack the events of a gap.
+   */
   boolean mayRewind(int receiver) {
-    return isRebuilt(receiver)
+    JobTopology job = context.getPlacement().getTopology();
+    TaskId task = index.getTask(receiver);
+    boolean isReplayChecked =
+        backupCursors[receiver] >= 0
+            || isRebuilt(receiver)
+            || !(job.sealsWindows(task) || job.repairs().hasInputGap());
+    return isReplayChecked
         && !context
             .getTopology()
             .repairs()
-            .hasUnacceptedGapAfter(index.getTask(receiver), context.getId(), cursors[receiver]);
+            .hasUnacceptedGapAfter(task, context.getId(), cursors[receiver]);
   }
 
   boolean isBehind(int receiver) {
@@ -150,6 +189,7 @@ final class Receivers {
     behindReceivers.set(receiver, isBehind);
     if (!isBehind) {
       recoveringReceivers.clear(receiver);
+      restoringReceivers.clear(receiver);
     }
   }
 

@@ -63,6 +63,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final OverdueRelease overdueRelease;
   private final RuleSwitch ruleSwitch;
   private final Checkpointer checkpointer;
+  private final SourceBackup backup;
   private final OutputBuffer buffer;
   private final InputPartition input;
   private final LiveReader reader;
@@ -70,6 +71,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final PartitionMonitor monitor;
   private final InputHealth health;
   private long inheritedLimit;
+
+  /** The position of an empty state that has replaced unreadable checkpoints, or -1. */
+  private final long unservedPosition;
+
   private final TruncationEvidence evidence;
 
   /** At least every offset that an earlier epoch has sent. */
@@ -117,6 +122,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     long position = offsets.position();
     this.context = context;
     this.onPartitionsAdded = onPartitionsAdded;
+    this.unservedPosition =
+        store.describeDamage().isPresent() && store.getRestoredCheckpoint().isEmpty()
+            ? position
+            : -1;
     this.inheritedLimit =
         store
             .getRestoredCheckpoint()
@@ -141,6 +150,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.overdueRelease = new OverdueRelease(store, emitLimit);
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
+    this.backup = new SourceBackup(context, store.getBackup());
     this.receivers = new Receivers(context, leaderEpochs);
     this.input =
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
@@ -167,7 +177,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             chunkBudget);
     this.captured = new Coverage(position, getTrimBlock());
     this.confirmed = captured;
-    this.retained = new Coverage(offsets.fallbackPosition(), offsets.fallbackTrimBlock());
+    this.retained =
+        store.isRestoredFromBackup()
+            ? captured
+            : new Coverage(offsets.fallbackPosition(), offsets.fallbackTrimBlock());
     this.capturedLeaderEpoch =
         metadata.checkedLeaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
             ? Math.max(0, leaderEpochs.createCheck().leaderEpoch())
@@ -265,6 +278,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
           Math.min(
               deadline,
               monitor.step(nowNanos, Math.max(initialHead, sender.getHighestSeenOffset())));
+      backup.maybeReplaceBackupBeforeGap(retained.position());
       deadline = Math.min(deadline, checkpointer.step(nowNanos));
       if (stopAlignment != null) {
         deadline = Math.min(deadline, stopAlignment.step(nowNanos, reader.getPosition()));
@@ -299,8 +313,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     FinalCheckpoint progress =
         FinalCheckpoint.of(
             !isAheadOfRetained()
+                && backup.prepareFinalBackup(retained.position(), retained.trimBlock())
                 && !(hasReachedStop() && emitLimit.lacksFinalLimit(reader.getPosition())),
-            isPublishing() && findCheckpointedOffset() >= reader.getPosition());
+            isPublishing() && findCheckpointedOffset().orElse(-1) >= reader.getPosition());
     return stopAlignment.refineProgress(progress, reader.getPosition());
   }
 
@@ -335,12 +350,18 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     values.put(TaskMetric.BUFFER_LIMIT_BYTES, buffer.getLimitBytes());
     values.put(TaskMetric.REPLAYED_BUFFER_BYTES, sender.getReplayedByteCount());
 
-    long checkpointedOffset = findCheckpointedOffset();
-    values.put(TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
-    PartitionOffsets offsets = monitor.getOffsets();
-    if (offsets != null) {
-      values.put(TaskMetric.RETENTION_MARGIN_OFFSETS, checkpointedOffset - offsets.startOffset());
-    }
+    findCheckpointedOffset()
+        .ifPresent(
+            checkpointedOffset -> {
+              values.put(
+                  TaskMetric.CHECKPOINTED_OFFSET, JobOffsets.toKafkaOffset(checkpointedOffset));
+              PartitionOffsets offsets = monitor.getOffsets();
+              if (offsets != null) {
+                values.put(
+                    TaskMetric.RETENTION_MARGIN_OFFSETS,
+                    checkpointedOffset - offsets.startOffset());
+              }
+            });
     if (isPublishing()) {
       observer.collectStatistics(statistics, context.getFirstView());
     }
@@ -375,6 +396,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     backfill.close();
     reader.close();
     input.close();
+  }
+
+  @Override
+  public boolean mayCheckpoint() {
+    return reader.getPosition() > unservedPosition || isPublishing();
   }
 
   @Override
@@ -561,9 +587,18 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     return reader.getPosition() > retained.position() || getTrimBlock() > retained.trimBlock();
   }
 
-  /** Returns the offset below which no epoch of this source or of a receiver needs the input. */
-  private long findCheckpointedOffset() {
-    return gaps.skipOmitted(Math.min(findFirstNeededOffset(), retained.position()));
+  /**
+   * Returns the offset below which no checkpoint or backup of this source or of a receiver needs
+   * the input, if that is known.
+   */
+  private OptionalLong findCheckpointedOffset() {
+    PartitionOffsets offsets = monitor.getOffsets();
+    long checkpointOffset = Math.min(findFirstNeededOffset(), retained.position());
+    return offsets == null
+        ? OptionalLong.empty()
+        : backup.findFirstNeededOffset(receivers, offsets.startOffset(), getTrimBlock()).stream()
+            .map(backupOffset -> gaps.skipOmitted(Math.min(backupOffset, checkpointOffset)))
+            .findFirst();
   }
 
   private long getReadLimit() {

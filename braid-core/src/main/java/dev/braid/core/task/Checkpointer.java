@@ -39,6 +39,12 @@ public final class Checkpointer {
     Urgency getUrgency();
 
     /**
+     * Returns false while Kafka may lack the input that replaces unreadable checkpoints. New
+     * checkpoints would delete those, although they may become readable again (R15).
+     */
+    boolean mayCheckpoint();
+
+    /**
      * Returns all state that is not in the store's tables. The tables are captured at the same
      * instant.
      */
@@ -94,6 +100,9 @@ public final class Checkpointer {
       }
       confirmCheckpoint(nowNanos);
       return nowNanos;
+    }
+    if (!subject.mayCheckpoint()) {
+      return Clock.NEVER;
     }
     long dueNanos =
         switch (subject.getUrgency()) {

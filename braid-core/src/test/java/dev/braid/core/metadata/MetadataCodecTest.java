@@ -100,7 +100,7 @@ class MetadataCodecTest {
             1,
             List.of(new StoredChangeLog.ForgottenStamp(2, 3)),
             List.of(new StoredChangeLog.Change(new byte[] {4}, 5))),
-        true,
+        false,
         new StoredPartialExpiry(
             new long[] {6},
             new long[] {7},

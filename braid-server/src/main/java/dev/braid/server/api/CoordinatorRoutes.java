@@ -84,6 +84,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.CANCEL_JOB, this::cancelJob);
     router.addRoute(Routes.LIST_TASKS, this::listTasks);
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
+    router.addRoute(Routes.BACK_UP_JOB, this::backUpJob);
     router.addRoute(Routes.REPAIR_JOB, this::repairJob);
     router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
     router.addRoute(Routes.FENCE_CLUSTER, request -> fenceCluster());
@@ -191,6 +192,12 @@ public final class CoordinatorRoutes {
     return captureJob(request.getSegment(Routes.JOB))
         .thenCompose(
             job -> new TaskRestarter(access, client).restartTask(job, taskName, holdMillis));
+  }
+
+  private CompletableFuture<Response> backUpJob(Request request) {
+    long requestId = JobBackup.getRequestId(request);
+    return captureJob(request.getSegment(Routes.JOB))
+        .thenCompose(job -> new JobBackup(client).pollBackup(job, requestId));
   }
 
   private CompletableFuture<Response> repairJob(Request request) {

@@ -26,5 +26,8 @@ public interface LocalTasks {
   /** Completes with false if the task does not run on this worker. */
   CompletableFuture<Boolean> restartTask(int jobId, TaskId task, long holdNanos);
 
+  /** See {@link dev.braid.core.host.TaskHost#pollBackups}. */
+  CompletableFuture<List<TaskId>> pollBackups(int jobId, long requestId);
+
   CompletableFuture<List<TaskStatistics>> collectStatistics();
 }

@@ -167,9 +167,18 @@ public final class NodeClient {
   /** Gets {@code target} from all {@code nodes} at once, and returns the successful replies. */
   <T> CompletableFuture<List<T>> pollNodes(
       Collection<NodeInfo> nodes, RequestTarget target, Class<T> replyType) {
+    return sendToNodes(nodes, HttpMethod.GET, target, POLL_TIMEOUT, replyType);
+  }
+
+  <T> CompletableFuture<List<T>> sendToNodes(
+      Collection<NodeInfo> nodes,
+      HttpMethod method,
+      RequestTarget target,
+      Duration timeout,
+      Class<T> replyType) {
     List<CompletableFuture<Optional<T>>> replies =
         nodes.stream()
-            .map(node -> sendRequest(node, HttpMethod.GET, target, NO_BODY, POLL_TIMEOUT))
+            .map(node -> sendRequest(node, method, target, NO_BODY, timeout))
             .map(reply -> reply.thenApply(response -> decodeReply(response, replyType)))
             .toList();
     return Futures.joinAll(replies)

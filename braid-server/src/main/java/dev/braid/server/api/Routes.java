@@ -55,6 +55,8 @@ final class Routes {
   static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
   static final Route RESTART_TASK =
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
+  static final Route BACK_UP_JOB =
+      Route.ofCommand(POST, "/v1/jobs/{job}/backup").withParameters(JobBackup.REQUEST_ID);
   static final Route REPAIR_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/repair")
           .withParameters("accept_loss", "take_over", "resume_from", INSTANCE);
@@ -77,6 +79,9 @@ final class Routes {
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart")
           .withParameters("hold_ms");
 
+  static final Route BACK_UP_LOCAL_TASKS =
+      Route.ofCommand(POST, "/internal/v1/jobs/{job}/backup").withParameters(JobBackup.REQUEST_ID);
+
   /** Succeeds on a coordinator that is ready and reaches the object store. */
   static final Route GET_WRITE_READINESS = Route.ofQuery(GET, "/internal/v1/write-readiness");
 
@@ -98,6 +103,7 @@ final class Routes {
           CANCEL_JOB,
           LIST_TASKS,
           RESTART_TASK,
+          BACK_UP_JOB,
           REPAIR_JOB,
           GET_CLUSTER,
           FENCE_CLUSTER,

@@ -42,6 +42,13 @@ public final class WorkerRoutes {
     router.addRoute(
         Routes.GET_SAMPLED_STATISTICS, request -> getStatistics(request, JobOverview::selectTasks));
     router.addRoute(Routes.RESTART_LOCAL_TASK, this::restartTask);
+    router.addRoute(Routes.BACK_UP_LOCAL_TASKS, this::pollBackups);
+  }
+
+  private CompletableFuture<Response> pollBackups(Request request) {
+    return tasks
+        .pollBackups(request.getIntSegment(Routes.JOB), JobBackup.getRequestId(request))
+        .thenApply(complete -> Response.ofJson(complete.stream().map(TaskId::pack).toList()));
   }
 
   private CompletableFuture<Response> getStatistics(

@@ -102,6 +102,12 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
   }
 
   @Override
+  public CompletableFuture<List<TaskId>> pollBackups(int jobId, long requestId) {
+    return callAllHosts(host -> host.pollBackups(jobId, requestId))
+        .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+  }
+
+  @Override
   public CompletableFuture<List<TaskStatistics>> collectStatistics() {
     return callAllHosts(TaskHost::collectStatistics)
         .thenApply(lists -> lists.stream().flatMap(List::stream).toList());

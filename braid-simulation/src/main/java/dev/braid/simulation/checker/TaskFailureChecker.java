@@ -40,6 +40,10 @@ public final class TaskFailureChecker {
     expectsRepairs = true;
   }
 
+  public boolean expectsRepairs() {
+    return expectsRepairs;
+  }
+
   /** Declares that a fault has deleted or corrupted {@code name}, which takes a repair. */
   public void recordDestroyedObject(String name) {
     destroyedObjects.add(name);

@@ -3,12 +3,11 @@ package dev.braid.simulation.fault;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.simulation.BackupOperator;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.SeededRandom;
-import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.simulation.workload.KeyHistory;
-import dev.braid.state.object.ObjectStore;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -85,19 +84,19 @@ public enum Damage {
     simulation.getKafka().getInputLogs().get(partition).truncateAt(offset);
   }
 
-  /** Corrupts or deletes every object of {@code task}, and restarts it. */
+  /** Like {@link #loseState}, but the task finds a corrupt backup manifest, and needs a repair. */
+  public static void loseStateAndBackup(
+      Simulation simulation, TaskId task, boolean deletesObjects) {
+    simulation
+        .getBucket()
+        .putObject(new BackupOperator(simulation).getManifestName(task), new byte[16]);
+    loseState(simulation, task, deletesObjects);
+  }
+
+  /** Corrupts or deletes every object under the storage prefix of {@code task}, and restarts it. */
   public static void loseState(Simulation simulation, TaskId task, boolean deletesObjects) {
     simulation.getCheckers().getTaskFailure().expectRepairs();
-    SimulatedBucket bucket = simulation.getBucket();
-    for (ObjectStore.ObjectSummary object :
-        bucket.listObjects(simulation.getTopology().getStoragePrefix(task))) {
-      simulation.getCheckers().getTaskFailure().recordDestroyedObject(object.name());
-      if (deletesObjects) {
-        bucket.deleteObject(object.name());
-      } else {
-        bucket.corruptObject(object.name());
-      }
-    }
+    CheckpointFaults.destroyCheckpoints(simulation, task, deletesObjects);
     simulation.getFaults().restartTask(task, 0);
   }
 
@@ -116,7 +115,7 @@ public enum Damage {
     }
   }
 
-  private static void loseAnyState(Simulation simulation, SeededRandom random) {
+  private void loseAnyState(Simulation simulation, SeededRandom random) {
     List<TaskId> tasks =
         simulation.getTopology().listTasks().stream()
             .filter(
@@ -124,8 +123,15 @@ public enum Damage {
                     task.kind() != TaskKind.SINK
                         && simulation.getTasks().findInstance(task) != null)
             .toList();
-    if (!tasks.isEmpty()) {
-      loseState(simulation, random.chooseElement(tasks), random.nextBoolean());
+    if (tasks.isEmpty()) {
+      return;
+    }
+    TaskId task = random.chooseElement(tasks);
+    // No repair restores expired windows.
+    if (random.nextBoolean() && !(isLossless() && simulation.getTopology().sealsWindows(task))) {
+      loseStateAndBackup(simulation, task, random.nextBoolean());
+    } else {
+      loseState(simulation, task, random.nextBoolean());
     }
   }
 

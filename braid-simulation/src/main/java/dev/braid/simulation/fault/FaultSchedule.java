@@ -131,6 +131,9 @@ public final class FaultSchedule {
     if (random.drawChance(0.6)) {
       kinds.add(random.drawChance(0.6) ? FaultKind.RESTART_TASK : FaultKind.RESTART_WITH_SOURCES);
     }
+    if (random.drawChance(0.15)) {
+      kinds.add(FaultKind.DESTROY_CHECKPOINTS);
+    }
     TaskId mainTarget = random.chooseElement(targets);
     if (random.drawChance(0.3)) {
       // The burst's other faults fall into the preloads and handovers.

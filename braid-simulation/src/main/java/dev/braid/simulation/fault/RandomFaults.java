@@ -96,11 +96,17 @@ final class RandomFaults {
       case INTERRUPT_COORDINATOR -> interruptCoordinator(durationNanos);
       case REPLACE_COORDINATOR -> replaceCoordinator(durationNanos);
       case DISTURB_TASK_STORAGE ->
-          services.disturbStore(simulation.getTopology().getStoragePrefix(task), durationNanos);
+          services.disturbStore(
+              random.drawChance(0.3)
+                  ? simulation.getTopology().getBackupPrefix(task)
+                  : simulation.getTopology().getStoragePrefix(task),
+              durationNanos);
       case DISTURB_COORDINATOR_STORAGE -> services.disturbCoordinatorStorage(durationNanos);
       case DISTURB_ALL_STORAGE -> services.disturbStore("", durationNanos);
       case APPLY_LATE_REQUESTS -> services.applyLateRequests();
       case CORRUPT_CHECKPOINT -> corruptCheckpoint(task);
+      case DESTROY_CHECKPOINTS ->
+          CheckpointFaults.maybeForceRestore(simulation, task, random.nextBoolean());
       case DAMAGE_DISK -> damageDisk(worker, durationNanos);
       case DISTURB_TASK_KAFKA ->
           services.disturbKafka(simulation.getTopology().getTaskName(task), durationNanos);

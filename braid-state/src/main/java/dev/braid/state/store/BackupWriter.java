@@ -61,6 +61,9 @@ final class BackupWriter implements TaskBackup {
   /** The lowest sequence that satisfies all requests. */
   private long requestedSequence = NO_REQUEST;
 
+  /** Until the backup holds this sequence, each refresh verifies all objects. */
+  private long verificationSequence = NO_REQUEST;
+
   private long capturedSequence;
   private boolean isCopying;
   private long retryNanos = Long.MIN_VALUE;
@@ -97,14 +100,22 @@ final class BackupWriter implements TaskBackup {
   }
 
   @Override
-  public void requestBackup() {
-    requestSequence(retained == null ? 0 : retained.id().sequence());
+  public long requestBackup() {
+    long sequence = retained == null ? 0 : retained.id().sequence();
+    requestSequence(sequence);
+    return sequence;
   }
 
   @Override
   public long requestFreshBackup() {
     requestSequence(capturedSequence + 1);
     return capturedSequence + 1;
+  }
+
+  @Override
+  public long requestVerifiedBackup() {
+    verificationSequence = requestFreshBackup();
+    return verificationSequence;
   }
 
   @Override
@@ -210,10 +221,12 @@ final class BackupWriter implements TaskBackup {
     private void copyObjects(ObjectListing listing) {
       Manifest previous = register.getManifest().checkpoint();
       Set<ObjectName> verifiedObjects = previous == null ? Set.of() : previous.collectObjects();
+      boolean verifiesAll = verificationSequence != NO_REQUEST && !hasBackup(verificationSequence);
       List<CheckpointPart> parts = new ArrayList<>();
       List<CheckpointPart> keptParts = new ArrayList<>();
       for (CheckpointPart part : CheckpointPart.listParts(source)) {
-        boolean isKept = verifiedObjects.contains(part.name()) && part.isListedIn(listing);
+        boolean isKept =
+            !verifiesAll && verifiedObjects.contains(part.name()) && part.isListedIn(listing);
         (isKept ? keptParts : parts).add(part);
       }
       int scrubCount = isPeriodic ? Math.min(SCRUBBED_OBJECT_COUNT, keptParts.size()) : 0;

@@ -22,6 +22,7 @@ final class CheckpointCopy {
   private final ArrayDeque<CheckpointPart> queue = new ArrayDeque<>();
   private final List<ObjectName> unreadableObjects = new ArrayList<>();
   private boolean isRestore;
+  private boolean isUrgent;
   private long downloadPosition;
   private int runningCount;
 
@@ -39,8 +40,12 @@ final class CheckpointCopy {
     this.onFinished = onFinished;
   }
 
-  /** Copies {@code parts} with the priority of a preload. */
+  /**
+   * Copies {@code parts} with the priority of a preload. A stop must not wait for the store's own
+   * download, so a copy during that has a queue of its own.
+   */
   void startBackup(List<CheckpointPart> parts) {
+    isUrgent = context.getPendingBytes() > 0;
     downloadPosition = DownloadQueue.PRELOAD_POSITION;
     queue.addAll(parts);
     startParts();
@@ -97,6 +102,9 @@ final class CheckpointCopy {
     context.downloads.addDownload(
         downloadPosition,
         part.computeMinBytes(),
+        isUrgent,
+        // Uploads have no budget, so a backup that had one for them could fall behind for good.
+        /* isBudgeted= */ part.name().getCheckpointId().epoch() != context.specification.epoch(),
         onArrived ->
             context.getObject(
                 targetPrefix + part.name(),

@@ -174,6 +174,15 @@ final class CheckpointLoader {
               .formatted(getCandidate(), stateName, context.specification.stateName()));
       return;
     }
+    // Every checkpoint from the backup on has a name.
+    if (stateName == null
+        && (context.specification.requiresStateName()
+            || backup.getManifest().checkpoint() != null)) {
+      rejectCandidate(
+          getCandidate()
+              + " is from a release before 0.4.0, which cannot have written it for this task");
+      return;
+    }
     RowMerger layout = context.specification.merger();
     int lazyWidth = checkpoint.manifest().lazyWidth();
     if (lazyWidth < layout.getOriginalWidth() || lazyWidth > layout.getWidth()) {

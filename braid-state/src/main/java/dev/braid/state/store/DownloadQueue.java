@@ -2,8 +2,10 @@ package dev.braid.state.store;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.store.FetchWindow.Lane;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ final class DownloadQueue {
   private final AtomicIntegerArray waitingStoreCounts;
   private final PriorityQueue<Download> queue =
       new PriorityQueue<>(1, Comparator.comparingLong(Download::position));
+  private final Queue<Download> urgentCopies = new ArrayDeque<>(0);
   private int announcedRank = NO_RANK;
 
   private record Download(
@@ -40,6 +43,7 @@ final class DownloadQueue {
       int dataBytes,
       boolean isInRecentRun,
       boolean isSmall,
+      boolean isBudgeted,
       Consumer<Runnable> start) {}
 
   DownloadQueue(StoreContext context, AtomicIntegerArray waitingStoreCounts) {
@@ -55,14 +59,22 @@ final class DownloadQueue {
             segment.descriptor.dataBytes(),
             segment.isInRecentRun,
             segment.isSmall,
+            /* isBudgeted= */ true,
             start));
   }
 
   /**
    * Adds a download that no lookup waits for, at {@link Segment#downloadPosition} {@code position}.
+   * One that {@code isUrgent} waits for no other download.
    */
-  void addDownload(long position, int dataBytes, Consumer<Runnable> start) {
-    queue.add(new Download(position, dataBytes, false, false, start));
+  void addDownload(
+      long position,
+      int dataBytes,
+      boolean isUrgent,
+      boolean isBudgeted,
+      Consumer<Runnable> start) {
+    (isUrgent ? urgentCopies : queue)
+        .add(new Download(position, dataBytes, false, false, isBudgeted, start));
   }
 
   /**
@@ -71,6 +83,10 @@ final class DownloadQueue {
    * @param isReaderWaiting whether readers queue for indexes, which then go before the old runs
    */
   long startDownloads(long nowNanos, boolean isReaderWaiting) {
+    while (!urgentCopies.isEmpty()
+        && tryAcquireBudget(urgentCopies.element(), Lane.URGENT_COPY, nowNanos)) {
+      startDownload(urgentCopies.remove(), Lane.URGENT_COPY);
+    }
     while (!queue.isEmpty()) {
       Download download = queue.element();
       if (!download.isInRecentRun()
@@ -79,26 +95,34 @@ final class DownloadQueue {
         return nowNanos + FetchSlots.POLL_NANOS;
       }
       announceRank(Long.SIZE - Long.numberOfLeadingZeros(download.position()));
-      int dataBytes = download.dataBytes();
+
       Lane lane = download.isInRecentRun() ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
-      if (isLowerRankWaiting()
-          || !context.resources.fetchWindow.hasRoom(lane, nowNanos)
-          || !context.resources.restoreBytes.tryAcquireUnits(
-              nowNanos, dataBytes, getBurstNanos(download))) {
+      if (isLowerRankWaiting() || !tryAcquireBudget(download, lane, nowNanos)) {
         return nowNanos + FetchSlots.POLL_NANOS;
       }
-      long units = 1 + (dataBytes - 1L) * UNITS_PER_SEGMENT / context.settings.segmentBytes();
-      queue
-          .remove()
-          .start()
-          .accept(context.slots.acquireSlot(lane, (int) Math.min(UNITS_PER_SEGMENT, units)));
+      startDownload(queue.remove(), lane);
     }
     announceRank(NO_RANK);
-    return Clock.NEVER;
+    return urgentCopies.isEmpty() ? Clock.NEVER : nowNanos + FetchSlots.POLL_NANOS;
   }
 
   void close() {
     announceRank(NO_RANK);
+  }
+
+  private boolean tryAcquireBudget(Download download, Lane lane, long nowNanos) {
+    return context.resources.fetchWindow.hasRoom(lane, nowNanos)
+        && (!download.isBudgeted()
+            || context.resources.restoreBytes.tryAcquireUnits(
+                nowNanos, download.dataBytes(), getBurstNanos(download)));
+  }
+
+  private void startDownload(Download download, Lane lane) {
+    long units =
+        1 + (download.dataBytes() - 1L) * UNITS_PER_SEGMENT / context.settings.segmentBytes();
+    download
+        .start()
+        .accept(context.slots.acquireSlot(lane, (int) Math.min(UNITS_PER_SEGMENT, units)));
   }
 
   /** Even readers wait for a small recent segment, so it only counts against the budget. */

@@ -37,6 +37,8 @@ final class FetchWindow {
      * The same for recent runs. Every active key waits for them, so delaying them gains nothing.
      */
     RECENT_DOWNLOAD(4),
+    /** The same for the copies of a backup that is requested during the store's download. */
+    URGENT_COPY(1),
     READER_LOOKUP(8),
     LOOKUP(4),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */

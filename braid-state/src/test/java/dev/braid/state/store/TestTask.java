@@ -100,6 +100,7 @@ final class TestTask {
                 new StoreSpecification(
                     prefix,
                     prefix,
+                    /* requiresStateName= */ false,
                     epoch,
                     worker.merger,
                     RESIDENT_WIDTH,

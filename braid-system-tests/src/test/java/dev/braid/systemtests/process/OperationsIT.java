@@ -74,11 +74,12 @@ class OperationsIT {
     String group = job.openClient().getJob(NAME).get("consumer_group").asText();
     Deadline deadline = new Deadline(Polling.TIMEOUT);
     Map<Integer, Long> offsets = Map.of();
-    // Tasks checkpoint early once a partition has advanced by 100,000 offsets.
+
     for (long seed = 100;
         offsets.values().stream().filter(offset -> offset > 0).count() < PARTITION_COUNT;
         seed++) {
       job.sendEvents(seed, 220_000, Partitioning.ROUND_ROBIN);
+      CLUSTER.getScript().runCommand("backup", NAME).expectSuccess();
       assertThat(deadline.waitForRetry(Duration.ofSeconds(4)))
           .as("offsets %s rise", offsets)
           .isTrue();

@@ -314,19 +314,22 @@ class RepairIT extends CountingJobFixture {
         () -> assertThatNoException().isThrownBy(() -> topics.deleteRecords(topic, endOffsets)));
   }
 
-  /** Overwrites the task's objects while it is held, once it has a checkpoint. */
+  /**
+   * Overwrites the task's objects and its backup manifest while it is held, once it has a
+   * checkpoint.
+   */
   private void corruptObjects(String task) throws IOException {
     TaskInfo running = findTask(task);
     Path directory = CLUSTER.getDirectory().resolve("storage").resolve(running.storagePrefix());
     Polling.waitUntilAsserted(
         () -> assertThat(directory).isDirectoryContaining("glob:**.checkpoint"));
     client.restartTask(job, task, Polling.TIMEOUT);
-    // With a periodic backup, the task would restore itself.
-    Files.deleteIfExists(
+    Path backupDirectory =
         CLUSTER
             .getDirectory()
             .resolve("storage")
-            .resolve(running.storagePrefix().replaceFirst("jobs/", "backups/") + "manifest"));
+            .resolve(running.storagePrefix().replaceFirst("jobs/", "backups/"));
+    Files.write(Files.createDirectories(backupDirectory).resolve("manifest"), new byte[100]);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.write(file, new byte[100]);
