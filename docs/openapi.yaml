@@ -380,7 +380,7 @@ paths:
           schema: { type: boolean, default: false }
         - name: resume_from
           in: query
-          description: "The first uncounted offsets of a recreated input topic: PARTITION=OFFSET,... for all partitions, earliest or latest."
+          description: "The first uncounted offsets of a recreated input topic: [TOPIC:]PARTITION=OFFSET,... for all partitions, earliest or latest."
           schema: { type: string }
         - name: take_over
           in: query
@@ -716,6 +716,7 @@ components:
                 type: object
                 required: [partition, from_offset, to_offset, cause, loss, views, tasks]
                 properties:
+                  topic: { $ref: "#/components/schemas/InputTopic" }
                   partition: { type: integer }
                   from_offset: { type: integer }
                   to_offset: { type: integer, description: Where counting resumes. }
@@ -738,6 +739,7 @@ components:
       description: Records of one partition that an operator has accepted to lose.
       type: object
       properties:
+        topic: { $ref: "#/components/schemas/InputTopic" }
         partition: { type: integer }
         from_offset: { type: integer, format: int64 }
         to_offset: { type: integer, format: int64, description: Where counting resumes in the present topic. }
@@ -746,11 +748,15 @@ components:
         tasks: { type: array, items: { type: string }, description: A source task stands for all its receivers. }
         accepted_at: { type: string, format: date-time }
 
+    InputTopic:
+      description: The topic of `partition`. Only a job with several input topics has it.
+      type: string
+
     RejectedRecords:
       type: array
       items:
         type: object
-        properties: { partition: { type: integer }, offset: { type: integer, format: int64 }, reason: { type: string } }
+        properties: { topic: { $ref: "#/components/schemas/InputTopic" }, partition: { type: integer }, offset: { type: integer, format: int64 }, reason: { type: string } }
 
     Recovery:
       description: Each phase's time counts from `started_at`, and is null until all the tasks have completed it.
@@ -771,6 +777,7 @@ components:
       properties:
         id: { type: string }
         kind: { $ref: "#/components/schemas/TaskKind" }
+        topic: { $ref: "#/components/schemas/InputTopic" }
         partition: { type: integer, description: Of a source. }
         start_offset: { type: integer, format: int64, description: The first offset that a source covers. }
         view: { type: string, description: Of any other task. }

@@ -6,9 +6,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.JobSubmission;
+import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.SourceLayout;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SourcePlan;
 import dev.braid.simulation.checker.ForwardOnlyChecker;
 import dev.braid.simulation.checker.MemoryChecker;
 import dev.braid.simulation.checker.Observation;
@@ -27,7 +30,9 @@ import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.IdentityJob;
 import dev.braid.simulation.workload.KeyHistory;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +155,26 @@ public final class Simulation {
   }
 
   public JobSubmission createSubmission(JobPlan plan) {
-    return scenario.job().createSubmission(jobName, plan);
+    JobSubmission submission = scenario.job().createSubmission(jobName, plan);
+    List<SourceLayout.Range> ranges = getKafka().getInputLayout().listStoredRanges();
+    if (ranges.isEmpty()) {
+      return submission;
+    }
+    String names =
+        ranges.stream()
+            .map(range -> "events-" + range.topicIndex())
+            .distinct()
+            .collect(Collectors.joining(SourcePlan.TOPIC_SEPARATOR));
+    return new JobSubmission(
+        jobName,
+        new JobPlan(
+            plan.source().withTopic(plan.source().bootstrapServers(), names),
+            plan.views(),
+            plan.sinks()),
+        submission.parallelism(),
+        submission.hotKeyPolicy(),
+        new InputTopic(names, submission.input().startOffsets(), null, null, List.of(), ranges),
+        submission.results());
   }
 
   /** Returns all views and sinks, including those that have not been added yet. */

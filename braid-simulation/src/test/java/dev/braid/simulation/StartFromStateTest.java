@@ -206,7 +206,7 @@ class StartFromStateTest {
     ScriptedJob next = JobSuccession.startWithLoss(job);
 
     assertThat(JobSuccession.listLosses(next))
-        .extracting(StartLoss::describeLoss)
+        .extracting(loss -> loss.describeLoss(next.simulation.getTopology()))
         .containsExactly("offsets %d to %d of partition 0".formatted(offset, offset + 1));
     next.assertConverges();
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.parser.Token;
@@ -23,6 +24,8 @@ final class ConnectorOptions {
   private static final Pattern BARE_VALUE = Pattern.compile("(?i)[0-9]+|true|false");
   private static final Pattern NOT_BLANK = Pattern.compile("\\s*+\\S.*");
   private static final Pattern TOPIC = Pattern.compile("(?!\\.\\.?$)[A-Za-z0-9._-]{1,249}");
+  private static final String TOPIC_DESCRIPTION = "1 to 249 letters, digits, '.', '_' or '-'";
+  private static final int MAX_TOPIC_COUNT = 32;
 
   private final Map<String, Token> values = new HashMap<>();
   private final Token clause;
@@ -66,7 +69,25 @@ final class ConnectorOptions {
   }
 
   String getTopic() throws JobFileException {
-    return getKafkaOption("topic", TOPIC, "1 to 249 letters, digits, '.', '_' or '-'");
+    return getKafkaOption("topic", TOPIC, TOPIC_DESCRIPTION);
+  }
+
+  /** Returns a source's {@link SourcePlan#topic}. */
+  String getTopicList() throws JobFileException {
+    if (hasUnusedParameter("topic") || !getText("topic").contains(SourcePlan.TOPIC_SEPARATOR)) {
+      return getTopic();
+    }
+    List<String> names =
+        SourcePlan.splitTopics(getText("topic")).stream().map(String::strip).toList();
+    if (names.size() > MAX_TOPIC_COUNT
+        || Set.copyOf(names).size() < names.size()
+        || !names.stream().allMatch(TOPIC.asMatchPredicate())) {
+      throw createValueError(
+          "topic",
+          "up to %d different names, separated by ';', each of %s"
+              .formatted(MAX_TOPIC_COUNT, TOPIC_DESCRIPTION));
+    }
+    return String.join(SourcePlan.TOPIC_SEPARATOR, names);
   }
 
   /** Returns the option's value, which is one of {@code choices}, and by default the first. */

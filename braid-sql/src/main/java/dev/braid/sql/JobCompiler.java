@@ -209,7 +209,7 @@ public final class JobCompiler {
         new SourcePlan(
             name,
             options.getBootstrapServers(),
-            options.getTopic(),
+            options.getTopicList(),
             columnList.columns(),
             strictTypes,
             startMillis,
@@ -334,7 +334,7 @@ public final class JobCompiler {
     // Equal names are refused on any servers, because different addresses may reach one cluster.
     String topic = options.getTopic();
     Token topicPosition = options.getValueToken("topic");
-    if (topic.equals(input.topic())) {
+    if (input.listTopics().contains(topic)) {
       throw new JobFileException(
           topicPosition, "topic " + quoteText(topic) + " is the job's input");
     }

@@ -169,6 +169,9 @@ class JobFileErrorTest {
           CREATE SOURCE s (k VARCHAR) ^WITH (topic = 'x') | option bootstrap_servers is missing
           CREATE SOURCE s (k VARCHAR) WITH (^topics = 'x') | expected an option
           CREATE SOURCE s (k VARCHAR) WITH (topic = 'x', ^topic = 'y') | set twice
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x; x') | up to 32 different names
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x;') | up to 32 different names
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = 'x;y'); CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) FROM s GROUP BY k; CREATE SINK o FROM v WITH (topic = ^'y') | is the job's input
           CREATE SOURCE s (k VARCHAR) WITH (format = ^'avro') | must be 'json', but is 'avro'
           CREATE SOURCE s (k VARCHAR) WITH (strict_types = ^'yes') | must be 'false' or 'true'
           CREATE SOURCE s (k VARCHAR) WITH (start_from = ^'now') | must be 'earliest', 'latest' or an ISO 8601
@@ -190,6 +193,7 @@ class JobFileErrorTest {
           CREATE SINK p FROM ^w | no view 'w'
           CREATE SINK p FROM v WITH (topic = ^'in') | is the job's input
           CREATE SINK p FROM v WITH (topic = ^'out') | sink o already writes
+          CREATE SINK p FROM v WITH (topic = ^'a;b') | option topic must be
           CREATE SINK p FROM v WITH (topic = ^'a b') | option topic must be
           CREATE SINK p FROM v WITH (topic = 'x', commit_interval_ms = ^0) | from 1 to 60000
           """)

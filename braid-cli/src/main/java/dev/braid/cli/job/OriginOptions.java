@@ -32,7 +32,7 @@ final class OriginOptions {
       names = "--resume-from",
       paramLabel = "OFFSETS",
       description =
-          "With --from, the first uncounted offsets of a recreated or different input topic: PARTITION=OFFSET,... for all partitions, earliest or latest.")
+          "With --from, the first uncounted offsets of a recreated or different input topic: [TOPIC:]PARTITION=OFFSET,... for all partitions, earliest or latest.")
   private @Nullable String resumeFrom;
 
   /** Returns the fields that these options add to the request. */

@@ -40,7 +40,7 @@ public final class RepairCommand implements Runnable {
       names = "--resume-from",
       paramLabel = "OFFSETS",
       description =
-          "The first uncounted offsets of a recreated input topic: PARTITION=OFFSET,... for all partitions, earliest or latest.")
+          "The first uncounted offsets of a recreated input topic: [TOPIC:]PARTITION=OFFSET,... for all partitions, earliest or latest.")
   private @Nullable String resumeFrom;
 
   @Option(

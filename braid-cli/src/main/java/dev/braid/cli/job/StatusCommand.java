@@ -53,7 +53,14 @@ public final class StatusCommand implements Runnable {
 
   static void printGaps(JsonNode gaps, PrintWriter output) {
     printSection(
-        "Accepted gaps", gaps, output, "accepted_at", "cause", "partition", "loss", "tasks");
+        "Accepted gaps",
+        qualifyPartitions(gaps),
+        output,
+        "accepted_at",
+        "cause",
+        "partition",
+        "loss",
+        "tasks");
   }
 
   static void printOrigin(JsonNode origin, PrintWriter output) {
@@ -146,11 +153,23 @@ public final class StatusCommand implements Runnable {
     }
     printSection(
         "Recently rejected records",
-        status.path("rejected_records"),
+        qualifyPartitions(status.path("rejected_records")),
         output,
         "partition",
         "offset",
         "reason");
+  }
+
+  /** Returns a copy in which each partition with a topic is {@code TOPIC:PARTITION}. */
+  private static JsonNode qualifyPartitions(JsonNode objects) {
+    JsonNode copy = objects.deepCopy();
+    for (JsonNode object : copy) {
+      if (object.has("topic")) {
+        ((ObjectNode) object)
+            .put("partition", object.get("topic").asText() + ":" + object.path("partition"));
+      }
+    }
+    return copy;
   }
 
   private static void printSection(

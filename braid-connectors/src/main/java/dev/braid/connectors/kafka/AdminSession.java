@@ -317,21 +317,21 @@ final class AdminSession implements TransactionalIds {
         == 0;
   }
 
-  void commitOffsets(String groupId, Map<Integer, Long> offsetsByPartition) throws TopicException {
+  void commitOffsets(String groupId, Map<TopicPartition, Long> offsetsByPartition)
+      throws TopicException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     offsetsByPartition.forEach(
-        (partition, offset) ->
-            offsets.put(new TopicPartition(topicName, partition), new OffsetAndMetadata(offset)));
+        (partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
     waitForResult(admin.alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
-  Map<Integer, Long> readCommittedOffsets(String groupId) throws TopicException {
-    Map<Integer, Long> offsetsByPartition = new HashMap<>();
+  Map<TopicPartition, Long> readCommittedOffsets(String groupId) throws TopicException {
+    Map<TopicPartition, Long> offsetsByPartition = new HashMap<>();
     waitForResult(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
         .forEach(
             (partition, committed) -> {
-              if (committed != null && partition.topic().equals(topicName)) {
-                offsetsByPartition.put(partition.partition(), committed.offset());
+              if (committed != null) {
+                offsetsByPartition.put(partition, committed.offset());
               }
             });
     return offsetsByPartition;

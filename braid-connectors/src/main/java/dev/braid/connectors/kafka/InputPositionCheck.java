@@ -38,8 +38,8 @@ final class InputPositionCheck {
         return false;
       }
       throw new TopicException(
-          "cannot check partition %d of topic '%s' for truncated records: %s"
-              .formatted(partition, job.plan().source().topic(), failure.getCause()),
+          "cannot check %s for truncated records: %s"
+              .formatted(job.describePartition(partition), failure.getCause()),
           /* isTransient= */ true,
           failure);
     }

@@ -21,6 +21,7 @@ import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.SourceLayout;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.TopicClaim;
@@ -79,9 +80,10 @@ public final class KafkaConnectors implements AutoCloseable {
     return new Connectors() {
       @Override
       public InputPartition openInputPartition(JobTopology job, int partition) {
+        SourceLayout.Location location = job.locateSource(partition);
         return new KafkaInputPartition(
-            getInputClient(job),
-            partition,
+            getInputClient(job, location.topicIndex()),
+            location.partition(),
             selectScheduler(job.plan().source().bootstrapServers()),
             job.id(),
             loop);
@@ -105,12 +107,14 @@ public final class KafkaConnectors implements AutoCloseable {
       return;
     }
     warmedJobNames.put(key, true);
-    TopicClient input = getInputClient(job);
-    ClientThread thread = input.thread();
-    Futures.ignoreOutcome(
-        thread
-            .submitOperation(() -> input.offsets().requestOffsets(0))
-            .thenComposeAsync(offsets -> fetchLastBatch(input, offsets), thread));
+    for (int topicIndex = 0; topicIndex < job.input().listTopicIds().size(); topicIndex++) {
+      TopicClient input = getInputClient(job, topicIndex);
+      ClientThread thread = input.thread();
+      Futures.ignoreOutcome(
+          thread
+              .submitOperation(() -> input.offsets().requestOffsets(0))
+              .thenComposeAsync(offsets -> fetchLastBatch(input, offsets), thread));
+    }
     for (int sink = 0; sink < job.results().size(); sink++) {
       openWriter(job, new TaskId(TaskKind.SINK, sink, 0), Runnable::run, () -> TopicClaim.INITIAL);
     }
@@ -220,10 +224,13 @@ public final class KafkaConnectors implements AutoCloseable {
     return clientsByBootstrapServers.get(bootstrapServers);
   }
 
-  private TopicClient getInputClient(JobTopology job) {
+  private TopicClient getInputClient(JobTopology job, int topicIndex) {
     SourcePlan source = job.plan().source();
     return getClient(
-        source.bootstrapServers(), source.topic(), job.input().topicId(), job.input().clusterId());
+        source.bootstrapServers(),
+        source.listTopics().get(topicIndex),
+        job.input().listTopicIds().get(topicIndex),
+        job.input().clusterId());
   }
 
   private synchronized TopicClient getClient(

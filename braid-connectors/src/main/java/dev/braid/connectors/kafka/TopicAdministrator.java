@@ -8,10 +8,12 @@ import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.SourceLayout;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -35,6 +38,10 @@ import org.slf4j.LoggerFactory;
 public final class TopicAdministrator {
   private static final Logger LOG = LoggerFactory.getLogger(TopicAdministrator.class);
   private static final int REQUIRED_TRANSACTION_VERSION = 2;
+
+  private interface TopicQuery<T> {
+    T runQuery(AdminSession session, String topicName) throws TopicException;
+  }
 
   private final List<KafkaSettings> clientSettings;
   private final String storage;
@@ -133,20 +140,30 @@ public final class TopicAdministrator {
     return storage;
   }
 
-  /** Returns the input topic, with the offsets that the source's {@code start_from} denotes now. */
+  /**
+   * Returns the input topics, with the offsets that the source's {@code start_from} denotes now.
+   */
   public InputTopic describeInputTopic(SourcePlan source) throws TopicException {
-    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
-      TopicDescription topic = findInputTopic(session, source);
-      checkBrokerSupport(source.bootstrapServers(), topic);
-      session.checkClusterPermission();
-      session.checkElectionSetting();
-      return new InputTopic(
-          topic.topicId().toString(),
-          StartOffsets.resolveOffsets(session, topic, source.startMillis()),
-          storage,
-          session.getClusterId(),
-          List.of());
-    }
+    List<InputTopic> topics =
+        queryInputTopics(
+            source,
+            (session, name) -> {
+              TopicDescription topic = findInputTopic(session, source, name);
+              checkBrokerSupport(source.bootstrapServers(), topic);
+              session.checkClusterPermission();
+              session.checkElectionSetting();
+              return new InputTopic(
+                      topic.topicId().toString(),
+                      StartOffsets.resolveOffsets(session, topic, source.startMillis()))
+                  .withClusterId(session.getClusterId());
+            });
+    return new InputTopic(
+        joinIds(topics, InputTopic::topicId),
+        concatenateLists(topics, InputTopic::startOffsets),
+        storage,
+        topics.get(0).clusterId(),
+        List.of(),
+        createLayout(topics, InputTopic::startOffsets).listStoredRanges());
   }
 
   /** Returns the id of {@code topic}, or nothing if Kafka at {@code bootstrapServers} lacks it. */
@@ -161,18 +178,28 @@ public final class TopicAdministrator {
     TopicSampler.readSample(clientSettings, source, input, onValue);
   }
 
-  /** Returns the present bounds of the input topic, together with {@code newResultTopicIds}. */
+  /** Returns the present bounds of the input topics, together with {@code newResultTopicIds}. */
   public TopicSnapshot captureTopics(SourcePlan source, Map<Integer, String> newResultTopicIds)
       throws TopicException {
-    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
-      TopicDescription topic = findInputTopic(session, source);
-      return new TopicSnapshot(
-          topic.topicId().toString(),
-          session.listOffsets(topic, OffsetSpec.earliest()),
-          session.listOffsets(topic, OffsetSpec.latest()),
-          session.listLeaderEpochs(topic),
-          newResultTopicIds);
-    }
+    List<TopicSnapshot> topics =
+        queryInputTopics(
+            source,
+            (session, name) -> {
+              TopicDescription topic = findInputTopic(session, source, name);
+              return new TopicSnapshot(
+                  topic.topicId().toString(),
+                  session.listOffsets(topic, OffsetSpec.earliest()),
+                  session.listOffsets(topic, OffsetSpec.latest()),
+                  session.listLeaderEpochs(topic),
+                  Map.of());
+            });
+    return new TopicSnapshot(
+        joinIds(topics, TopicSnapshot::inputTopicId),
+        createLayout(topics, TopicSnapshot::endOffsets),
+        concatenateLists(topics, TopicSnapshot::startOffsets),
+        concatenateLists(topics, TopicSnapshot::endOffsets),
+        concatenateLists(topics, TopicSnapshot::leaderEpochs),
+        newResultTopicIds);
   }
 
   /** Returns whether the input partition has all records up to {@code position}. */
@@ -328,16 +355,39 @@ public final class TopicAdministrator {
     }
   }
 
-  /** Returns the last stable offsets of the job's input topic, or none if it was deleted. */
+  /**
+   * Returns the last stable offset of each source, or 0 where its topic was deleted. With one topic
+   * the list ends with Kafka's last partition, whether or not the job lists that.
+   */
   public List<Long> listStableInputOffsets(JobTopology job) throws TopicException {
     SourcePlan source = job.plan().source();
-    try (AdminSession session =
-        bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
-      TopicDescription topic = session.findTopic().orElse(null);
-      return topic == null || !topic.topicId().toString().equals(job.input().topicId())
-          ? List.of()
-          : session.listOffsets(topic, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    List<List<Long>> offsetsByTopic =
+        bindToJob(job)
+            .queryInputTopics(
+                source,
+                (session, name) -> {
+                  String topicId =
+                      job.input().listTopicIds().get(source.listTopics().indexOf(name));
+                  TopicDescription topic = session.findTopic(topicId).orElse(null);
+                  return topic == null
+                      ? List.of()
+                      : session.listOffsets(
+                          topic, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+                });
+    if (offsetsByTopic.size() == 1) {
+      return offsetsByTopic.get(0);
     }
+    SourceLayout kafkaLayout = createLayout(offsetsByTopic, offsets -> offsets);
+    SourceLayout layout = job.input().createLayout();
+    if (!layout.withPartitionsOf(kafkaLayout).equals(layout)) {
+      // The index of an added partition depends on the order in which the sources report them.
+      throw new TopicException(
+          "Job '%s' does not list all partitions of '%s' yet".formatted(job.name(), source.topic()),
+          /* isTransient= */ true,
+          null);
+    }
+    return layout.arrangeValues(
+        kafkaLayout, concatenateLists(offsetsByTopic, offsets -> offsets), 0L);
   }
 
   /** Returns once no producer that a task of the sink has initialized earlier can commit. */
@@ -402,7 +452,7 @@ public final class TopicAdministrator {
   }
 
   /**
-   * Stores the {@code offsets} of the sources of {@code viewGroup}, by partition. The sources of
+   * Stores the {@code offsets} of the sources of {@code viewGroup}, by source index. The sources of
    * added views run on any worker, so they pass theirs on through a consumer group of their own.
    * The job's group gets the lowest offset of all views.
    *
@@ -415,32 +465,36 @@ public final class TopicAdministrator {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
         bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
-      if (viewGroup == 0) {
-        session.commitOffsets(
-            formatGroupId(job),
-            areViewsAligned ? offsets : limitToAddedViews(session, job, offsets));
-      } else {
-        session.commitOffsets(formatAddedGroupId(job, viewGroup), offsets);
+      new GroupOffsets(session, job).commitOffsets(viewGroup, offsets, areViewsAligned);
+    }
+  }
+
+  /** Returns the result of {@code query} for each topic. All come from one Kafka cluster. */
+  private <T> List<T> queryInputTopics(SourcePlan source, TopicQuery<T> query)
+      throws TopicException {
+    List<T> results = new ArrayList<>();
+    TopicAdministrator bound = this;
+    for (String name : source.listTopics()) {
+      try (AdminSession session = bound.openSession(source.bootstrapServers(), name)) {
+        bound = bindToCluster(source.bootstrapServers(), session.getClusterId());
+        results.add(query.runQuery(session, name));
       }
     }
+    return results;
   }
 
-  private static String formatAddedGroupId(JobTopology job, int viewGroup) {
-    return formatGroupId(job) + "." + viewGroup;
+  private static <T> String joinIds(List<T> topics, Function<T, String> idGetter) {
+    return String.join(SourcePlan.TOPIC_SEPARATOR, topics.stream().map(idGetter).toList());
   }
 
-  private static Map<Integer, Long> limitToAddedViews(
-      AdminSession session, JobTopology job, Map<Integer, Long> offsets) throws TopicException {
-    Map<Integer, Long> lowestOffsets = new HashMap<>(offsets);
-    for (int viewGroup = 1; viewGroup < job.countGroups(); viewGroup++) {
-      Map<Integer, Long> committed =
-          session.readCommittedOffsets(formatAddedGroupId(job, viewGroup));
-      List<Long> startOffsets = job.getGroup(viewGroup).startOffsets();
-      lowestOffsets.replaceAll(
-          (partition, offset) ->
-              Math.min(offset, committed.getOrDefault(partition, startOffsets.get(partition))));
-    }
-    return lowestOffsets;
+  private static <T, V> List<V> concatenateLists(List<T> topics, Function<T, List<V>> listGetter) {
+    return topics.stream().map(listGetter).flatMap(List::stream).toList();
+  }
+
+  private static <T> SourceLayout createLayout(
+      List<T> topics, Function<T, List<Long>> offsetGetter) {
+    return SourceLayout.ofPartitionCounts(
+        topics.stream().map(offsetGetter).map(List::size).toList());
   }
 
   private static boolean isEmpty(AdminSession session, TopicDescription topic)
@@ -488,14 +542,16 @@ public final class TopicAdministrator {
   }
 
   private Replication describeReplication(SourcePlan source) throws TopicException {
-    try (AdminSession session = openSession(source.bootstrapServers(), source.topic())) {
-      int replicaCount =
-          findInputTopic(session, source).partitions().stream()
-              .mapToInt(partition -> partition.replicas().size())
-              .max()
-              .orElse(1);
-      return Replication.ofTopic(replicaCount, session.describeConfig());
-    }
+    TopicQuery<Replication> query =
+        (session, name) -> {
+          int replicaCount =
+              findInputTopic(session, source, name).partitions().stream()
+                  .mapToInt(partition -> partition.replicas().size())
+                  .max()
+                  .orElse(1);
+          return Replication.ofTopic(replicaCount, session.describeConfig());
+        };
+    return queryInputTopics(source, query).stream().reduce(Replication::raiseTo).orElseThrow();
   }
 
   /**
@@ -552,8 +608,8 @@ public final class TopicAdministrator {
     }
   }
 
-  private static TopicDescription findInputTopic(AdminSession session, SourcePlan source)
-      throws TopicException {
+  private static TopicDescription findInputTopic(
+      AdminSession session, SourcePlan source, String name) throws TopicException {
     TopicDescription topic =
         session
             .findTopic()
@@ -561,10 +617,10 @@ public final class TopicAdministrator {
                 () ->
                     TopicException.ofRefusal(
                         "Input topic '%s' does not exist in Kafka at %s"
-                            .formatted(source.topic(), source.bootstrapServers())));
+                            .formatted(name, source.bootstrapServers())));
     TopicSettings settings = session.describeSettings();
     if (settings.isCompacted()) {
-      throw TopicException.ofRefusal(settings.describeCompaction(source.topic()));
+      throw TopicException.ofRefusal(settings.describeCompaction(name));
     }
     return topic;
   }

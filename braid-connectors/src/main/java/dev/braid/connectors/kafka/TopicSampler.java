@@ -26,7 +26,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a bounded sample of the newest committed records of an input topic. */
+/** Reads a bounded sample of the newest committed records of a job's input topics. */
 final class TopicSampler {
   private static final Logger LOG = LoggerFactory.getLogger(TopicSampler.class);
   private static final int MAX_OFFSET_COUNT = 1000;
@@ -41,9 +41,10 @@ final class TopicSampler {
 
   private final TopicClient client;
   private final Consumer<byte[]> onValue;
-  private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+  private final long deadlineNanos;
 
-  private TopicSampler(TopicClient client, Consumer<byte[]> onValue) {
+  private TopicSampler(TopicClient client, Consumer<byte[]> onValue, long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
     this.client = client;
     this.onValue = onValue;
   }
@@ -54,18 +55,24 @@ final class TopicSampler {
       SourcePlan source,
       InputTopic input,
       Consumer<byte[]> onValue) {
-    TopicReference topic =
-        new TopicReference(
-            source.bootstrapServers(),
-            source.topic(),
-            Uuid.fromString(input.topicId()),
-            input.clusterId());
+    List<String> names = source.listTopics();
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     KafkaSettings settings = KafkaSettings.select(candidates, source.bootstrapServers());
     try (ClientThread thread = ClientThread.startThread(settings.getProperties())) {
-      TopicSampler sampler = new TopicSampler(TopicClient.createClient(thread, topic), onValue);
-      List<Range> ranges = sampler.listLargestPartitions(input.startOffsets().size());
-      for (Range range : ranges) {
-        sampler.readLastRecords(range, MAX_OFFSET_COUNT / ranges.size());
+      for (int index = 0; index < names.size(); index++) {
+        TopicReference topic =
+            new TopicReference(
+                source.bootstrapServers(),
+                names.get(index),
+                Uuid.fromString(input.listTopicIds().get(index)),
+                input.clusterId());
+        TopicSampler sampler =
+            new TopicSampler(TopicClient.createClient(thread, topic), onValue, deadlineNanos);
+        List<Range> ranges =
+            sampler.listLargestPartitions(input.createLayout().countPartitions(index));
+        for (Range range : ranges) {
+          sampler.readLastRecords(range, MAX_OFFSET_COUNT / names.size() / ranges.size());
+        }
       }
     } catch (KafkaException | CompletionException | PermanentFailureException failure) {
       LOG.warn("Cannot sample input topic {}: {}", source.topic(), failure.getMessage());

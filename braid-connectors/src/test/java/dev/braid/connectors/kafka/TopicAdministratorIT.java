@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.FeatureUpdate;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -56,7 +57,34 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
                 List.of(3L, 0L),
                 "file:///store",
                 fixture.admin.describeCluster().clusterId().get(),
+                List.of(),
                 List.of()));
+  }
+
+  @Test
+  void stableOffsetsOfSeveralTopicsWaitUntilTheJobListsEveryPartition() throws Exception {
+    fixture.kafka.createTopic(topic, 1);
+    String second = fixture.createTopic(1);
+    fixture.produceValues(topic, generateValues("v", 5));
+    fixture.produceValues(second, generateValues("v", 2));
+    JobTopology job = fixture.createInputJob(topic + ";" + second);
+    fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    // The producer waits until a broker knows the added partition.
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", fixture.kafka.getBootstrapServers()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      producer.send(new ProducerRecord<>(topic, 1, null, new byte[1])).get();
+    }
+
+    assertThatThrownBy(() -> fixture.administrator.listStableInputOffsets(job))
+        .isInstanceOfSatisfying(
+            TopicException.class, failure -> assertThat(failure.isTransient()).isTrue());
+    JobTopology grown = job.withPartitionCount(0, 2);
+    assertThat(fixture.administrator.listStableInputOffsets(grown)).containsExactly(5L, 2L, 1L);
+    fixture.recreateTopic(topic, 1);
+    assertThat(fixture.administrator.listStableInputOffsets(grown)).containsExactly(0L, 2L, 0L);
   }
 
   @Test

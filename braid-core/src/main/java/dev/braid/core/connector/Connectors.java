@@ -7,6 +7,7 @@ import dev.braid.core.job.TaskId;
  * Opens input partitions and result writers for the tasks of one event loop. Nothing here blocks.
  */
 public interface Connectors {
+  /** {@code partition} is a source index, which {@link JobTopology#locateSource} resolves. */
   InputPartition openInputPartition(JobTopology job, int partition);
 
   /**

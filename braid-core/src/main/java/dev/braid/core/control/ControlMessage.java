@@ -90,8 +90,8 @@ public sealed interface ControlMessage {
   /** A worker sends its load every few seconds, for placement. */
   record LoadReport(int session, LoadMeasurement measurement) implements ControlMessage {}
 
-  /** A worker has seen more partitions in a job's input topic than the job lists. */
-  record PartitionCount(int jobId, int partitionCount) implements ControlMessage {}
+  /** A worker has seen more partitions in one of a job's input topics than the job lists. */
+  record PartitionCount(int jobId, int topicIndex, int partitionCount) implements ControlMessage {}
 
   /** A source of a job from an earlier release is ready to take the current input rules. */
   record RuleSwitchRequest(SwitchProposal proposal) implements ControlMessage {}

@@ -116,9 +116,12 @@ public final class MessageCodec {
               PartitionCount.class,
               (writer, count) -> {
                 writer.writeVarLong(count.jobId());
+                writer.writeVarLong(count.topicIndex());
                 writer.writeVarLong(count.partitionCount());
               },
-              reader -> new PartitionCount(reader.readVarInt(), reader.readVarInt())),
+              reader ->
+                  new PartitionCount(
+                      reader.readVarInt(), reader.readVarInt(), reader.readVarInt())),
           new Format<>(
               RuleSwitchRequest.class,
               (writer, request) -> {

@@ -17,13 +17,15 @@ import dev.braid.core.plan.SourcePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The submission of a job that starts from the state of {@code original}.
  *
  * @param plan the result of {@link #matchPlan}
- * @param input the input topic as Kafka describes it now
+ * @param input the result of {@link #arrangeInput}
  * @param resumeOffsets see {@link JobOrigin#resumeOffsets}
  */
 public record DerivedSubmission(
@@ -47,6 +49,11 @@ public record DerivedSubmission(
    * @throws OperationException if the two differ in anything else
    */
   public static JobPlan matchPlan(JobTopology original, JobPlan submitted) {
+    if (submitted.source().listTopics().size() != original.plan().source().listTopics().size()) {
+      throw createConflict(
+          "the source must have one topic for each of '%s', which job '%s' has read"
+              .formatted(original.plan().source().topic(), original.name()));
+    }
     List<SinkPlan> sinks = new ArrayList<>();
     for (SinkPlan stored : original.plan().sinks()) {
       SinkPlan sink =
@@ -70,11 +77,37 @@ public record DerivedSubmission(
     return plan;
   }
 
-  /** Returns whether the offsets of {@code original} have no meaning in {@code input}. */
-  private static boolean isInputReplaced(JobTopology original, InputTopic input) {
+  /**
+   * Returns {@code described}, the input as Kafka has it now, in the order of the sources of {@code
+   * original}, or throws {@link OperationException} if it has too few partitions.
+   */
+  public static InputTopic arrangeInput(JobTopology original, InputTopic described) {
+    checkPartitionCounts(original, described);
+    return described.withLayout(
+        original.input().createLayout().withPartitionsOf(described.createLayout()));
+  }
+
+  private static void checkPartitionCounts(JobTopology original, InputTopic input) {
+    Optional<String> shortage =
+        original.findPartitionShortage(
+            input.createLayout(), "the state of job '" + original.name() + "'");
+    if (shortage.isPresent()) {
+      throw createConflict(shortage.get());
+    }
+  }
+
+  /**
+   * Returns whether the offsets of {@code original} have no meaning in a topic of {@code input}.
+   */
+  public static boolean isTopicReplaced(JobTopology original, InputTopic input, int topicIndex) {
     String clusterId = original.input().clusterId();
-    return !input.topicId().equals(original.input().topicId())
+    return original.input().isReplaced(topicIndex, input.topicId())
         || (clusterId != null && !clusterId.equals(input.clusterId()));
+  }
+
+  private static boolean isInputReplaced(JobTopology original, InputTopic input) {
+    return IntStream.range(0, input.listTopicIds().size())
+        .anyMatch(topicIndex -> isTopicReplaced(original, input, topicIndex));
   }
 
   /**
@@ -82,11 +115,7 @@ public record DerivedSubmission(
    * {@code input}.
    */
   public static void checkInput(JobTopology original, InputTopic input, boolean hasResumeOffsets) {
-    if (input.startOffsets().size() < original.countSources()) {
-      throw createConflict(
-          "the input topic has %d partitions, but the state of job '%s' needs at least %d"
-              .formatted(input.startOffsets().size(), original.name(), original.countSources()));
-    }
+    checkPartitionCounts(original, input);
     if (isInputReplaced(original, input) && !hasResumeOffsets) {
       throw createConflict(
           ("the input topic is not the one that job '%s' has read. If it repeats counted records, as a mirror"
@@ -127,8 +156,7 @@ public record DerivedSubmission(
           "job '%s' has changed since the request; try again".formatted(original.name()));
     }
     JobTopology job =
-        adoptPlan(stored.getTopology(), plan, results)
-            .withPartitionCount(input.startOffsets().size());
+        adoptPlan(stored.getTopology(), plan, results).withPartitionsOf(input.createLayout());
     return new JobTopology(
         id,
         name,
@@ -162,6 +190,15 @@ public record DerivedSubmission(
             .filter(gap -> gap.tasks().stream().noneMatch(task -> task.kind() == TaskKind.SINK))
             .toList(),
         rebuildCounts);
+  }
+
+  /** Returns {@code original} with the address and the topic names of {@code source}. */
+  public static JobTopology adoptSource(JobTopology original, SourcePlan source) {
+    JobPlan plan = original.plan();
+    return adoptPlan(
+        original,
+        new JobPlan(adoptTopic(plan.source(), source), plan.views(), plan.sinks()),
+        original.results());
   }
 
   private static JobTopology adoptPlan(JobTopology job, JobPlan plan, List<ResultTopic> results) {

@@ -11,7 +11,8 @@ import java.util.Map;
  * A request to add views and sinks to {@code job}.
  *
  * @param plan the whole new job file
- * @param startOffsets where added views start; empty if there are none
+ * @param startOffsets where added views start, in the order of the sources of {@code job}; empty if
+ *     there are none
  * @param resultsBySink the topic of each added sink, by the sink's name
  * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
  */

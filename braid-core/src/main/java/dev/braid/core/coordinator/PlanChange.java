@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.SourceLayout;
 import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
@@ -72,6 +73,10 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
       throw createRefusal(job, "its input topic was replaced during the update; try again");
     }
     JobPlan plan = job.plan();
+    // The job may have gained partitions in another order than the update has seen.
+    SourceLayout updateLayout =
+        SourceLayout.ofStoredRanges(update.job().input().ranges(), update.startOffsets().size());
+    JobTopology grown = job.withPartitionsOf(updateLayout);
     List<ViewGroup> addedGroups =
         addedViews.isEmpty()
             ? List.of()
@@ -79,7 +84,10 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
                 new ViewGroup(
                     plan.views().size(),
                     source,
-                    update.startOffsets(),
+                    grown
+                        .input()
+                        .createLayout()
+                        .arrangeValues(updateLayout, update.startOffsets(), 0L),
                     source.strictTypes(),
                     update.recompiledViews()));
     List<ResultTopic> addedResults =
@@ -87,15 +95,14 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))
             .map(topic -> topic.withTransactionalIdSuffix("-" + topic.topicId()))
             .toList();
-    return job.withStages(
-            new JobPlan(
-                plan.source(),
-                concatenateLists(plan.views(), addedViews),
-                concatenateLists(plan.sinks(), addedSinks)),
-            job.input().startOffsets(),
-            concatenateLists(job.results(), addedResults),
-            concatenateLists(job.addedGroups(), addedGroups))
-        .withPartitionCount(update.startOffsets().size());
+    return grown.withStages(
+        new JobPlan(
+            plan.source(),
+            concatenateLists(plan.views(), addedViews),
+            concatenateLists(plan.sinks(), addedSinks)),
+        grown.input().startOffsets(),
+        concatenateLists(job.results(), addedResults),
+        concatenateLists(grown.addedGroups(), addedGroups));
   }
 
   private static void checkSource(JobTopology job, SourcePlan source, boolean addsViews) {

@@ -275,7 +275,7 @@ final class ShutdownTracker {
     StopRecord stop = job.getDefinition().stop();
     if (stop != null && !stop.finalOffsets().isEmpty()) {
       LOG.info(
-          "Job {} has stopped at these offsets of its input partitions: {}",
+          "Job {} has stopped at these input offsets, by source index: {}",
           job.getTopology().name(),
           stop.finalOffsets());
     } else if (!job.isRunning() && StopOutcome.ofJob(job) != StopOutcome.COMPLETE) {

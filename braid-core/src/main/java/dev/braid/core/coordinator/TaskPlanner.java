@@ -16,9 +16,9 @@ import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.TaskPlacer;
 import dev.braid.core.placement.WorkerSession;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +40,7 @@ final class TaskPlanner {
   private final HealthTracker health;
   private final ReportTable reports;
   private final LoadTable loads;
-  private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
+  private final Set<ControlMessage.PartitionCount> partitionCounts = new LinkedHashSet<>();
   private long lastJoinNanos;
 
   TaskPlanner(
@@ -62,16 +62,14 @@ final class TaskPlanner {
     if (current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()) {
       lastJoinNanos = clock.getNanos();
     }
-    partitionCounts
-        .entrySet()
-        .removeIf(entry -> !isGrowth(current, entry.getKey(), entry.getValue()));
+    partitionCounts.removeIf(count -> !isGrowth(current, count));
   }
 
   void recordPartitionCount(ControlMessage.PartitionCount message, ClusterState state) {
     if (message.partitionCount() > JobSubmission.MAX_TASK_COUNT) {
       LOG.warn("Ignoring {}: the limit is {} tasks", message, JobSubmission.MAX_TASK_COUNT);
-    } else if (isGrowth(state, message.jobId(), message.partitionCount())) {
-      partitionCounts.merge(message.jobId(), message.partitionCount(), Math::max);
+    } else if (isGrowth(state, message)) {
+      partitionCounts.add(message);
     }
   }
 
@@ -85,22 +83,26 @@ final class TaskPlanner {
     placeTasks(draft, isDeferred);
   }
 
-  private static boolean isGrowth(ClusterState state, int jobId, int partitionCount) {
-    JobState job = state.findJob(jobId);
-    return job != null && job.isReadingInput() && partitionCount > job.getTopology().countSources();
+  private static boolean isGrowth(ClusterState state, ControlMessage.PartitionCount count) {
+    JobState job = state.findJob(count.jobId());
+    return job != null
+        && job.isReadingInput()
+        && count.topicIndex() < job.getTopology().input().listTopicIds().size()
+        && count.partitionCount()
+            > job.getTopology().input().createLayout().countPartitions(count.topicIndex());
   }
 
   /** Stores new partitions, which start at offset 0, before their sources exist (R1). */
   private void addPartitions(StateDraft draft) {
-    ClusterState state = draft.getState();
-    partitionCounts.forEach(
-        (jobId, partitionCount) -> {
-          JobState job = state.findJob(jobId);
-          if (job != null && isGrowth(state, jobId, partitionCount)) {
-            JobTopology grown = job.getTopology().withPartitionCount(partitionCount);
-            draft.putJob(JobDefinition.of(grown, JobDefinition.Phase.RUNNING));
-          }
-        });
+    for (ControlMessage.PartitionCount count : partitionCounts) {
+      ClusterState state = draft.getState();
+      JobState job = state.findJob(count.jobId());
+      if (job != null && isGrowth(state, count)) {
+        JobTopology grown =
+            job.getTopology().withPartitionCount(count.topicIndex(), count.partitionCount());
+        draft.putJob(JobDefinition.of(grown, JobDefinition.Phase.RUNNING));
+      }
+    }
   }
 
   /** Gives stopped tasks their next epoch, and takes those of cancelled jobs off their worker. */

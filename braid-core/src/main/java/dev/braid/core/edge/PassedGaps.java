@@ -61,8 +61,10 @@ public final class PassedGaps {
         resetsCandidate(gap) ? Diagnosis.Kind.SPLIT_EVENTS_LOST : Diagnosis.Kind.STATE_PRECEDES_GAP;
     int partition = gap.source().index();
     throw new PermanentFailureException(
-        "the task's saved state ends at offset %d of partition %d, before an accepted gap that its checkpoints had already passed"
-            .formatted(JobOffsets.toKafkaOffset(cursors.getCaptured(partition)), partition),
+        "the task's saved state ends at offset %d of %s, before an accepted gap that its checkpoints had already passed"
+            .formatted(
+                JobOffsets.toKafkaOffset(cursors.getCaptured(partition)),
+                context.getTopology().formatPartition(partition)),
         Diagnosis.ofKind(
             hasCheckpoint && context.getId().kind() != TaskKind.PARTIAL
                 ? cause

@@ -84,10 +84,10 @@ final class ReplayCheck {
       if (cursors[partition] < resetOffset
           && !repairs.permitsSplitEventLoss(task, partition, resetOffset)) {
         throw createFailure(
-            "the task's saved state ends at offset %d of partition %d, but %s was rebuilt without the events before offset %d"
+            "the task's saved state ends at offset %d of %s, but %s was rebuilt without the events before offset %d"
                 .formatted(
                     JobOffsets.toKafkaOffset(cursors[partition]),
-                    partition,
+                    context.getTopology().formatPartition(partition),
                     isOwner ? "one of its partial tasks" : "the task",
                     JobOffsets.toKafkaOffset(resetOffset)));
       }

@@ -11,7 +11,7 @@ public interface HostListener {
   /**
    * Called repeatedly while the input topic has more partitions than the job's metadata lists (R1).
    */
-  void handlePartitionCount(int jobId, int partitionCount);
+  void handlePartitionCount(int jobId, int topicIndex, int partitionCount);
 
   /** Called repeatedly while a source's switch to the current input rules is not stored (R1). */
   void handleSwitchProposal(SwitchProposal proposal);

@@ -235,7 +235,10 @@ final class LoadedTask {
               partitionCount ->
                   environment
                       .listener()
-                      .handlePartitionCount(context.getTopology().id(), partitionCount),
+                      .handlePartitionCount(
+                          context.getTopology().id(),
+                          context.getTopology().locateSource(context.getId().index()).topicIndex(),
+                          partitionCount),
               environment.listener()::handleSwitchProposal);
     };
   }

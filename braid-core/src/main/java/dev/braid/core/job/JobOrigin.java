@@ -10,8 +10,8 @@ import java.util.List;
  * The job from whose state another one starts. See journal/start-from-state.md.
  *
  * @param uniqueName the {@link JobTopology#uniqueName} of the original, which names its objects
- * @param resumeOffsets if the input topic is not the original's, the first uncounted Kafka offset
- *     of each partition, and otherwise empty
+ * @param resumeOffsets the result of {@code ResumeOffsets.resolveOffsets}, or empty if all input
+ *     topics are the original's
  * @param findings what the original's tasks had found, until the start is planned
  * @param losses what the new job lacks, once the start is planned
  */
@@ -83,6 +83,11 @@ public record JobOrigin(
         .filter(finding -> finding.task().equals(source))
         .findFirst()
         .orElse(Finding.of(source, Diagnosis.EXTERNAL));
+  }
+
+  /** Returns whether the source reads another topic than the original's did. */
+  public boolean hasResumeOffset(int sourceIndex) {
+    return !resumeOffsets.isEmpty() && resumeOffsets.get(sourceIndex) >= 0;
   }
 
   public JobOrigin withOutcome(State newState, List<StartLoss> newLosses) {

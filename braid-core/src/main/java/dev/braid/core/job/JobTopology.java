@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,11 +172,64 @@ public record JobTopology(
         .withRuleSwitches(ruleSwitches.selectGroup(group));
   }
 
+  public SourceLayout.Location locateSource(int sourceIndex) {
+    return input.createLayout().locateSource(sourceIndex);
+  }
+
+  /** Returns the number of partitions that the job lists of the topic of a source. */
+  public int countTopicPartitions(int sourceIndex) {
+    return input.createLayout().countPartitions(locateSource(sourceIndex).topicIndex());
+  }
+
+  public String getInputTopicName(int sourceIndex) {
+    return plan.source().listTopics().get(locateSource(sourceIndex).topicIndex());
+  }
+
+  /** Returns the name of a source's topic, or null if the job has only one. */
+  public @Nullable String findTopicLabel(int sourceIndex) {
+    return input.ranges().isEmpty() ? null : getInputTopicName(sourceIndex);
+  }
+
+  /** Returns text such as {@code partition 3 of topic 'events'}. */
+  public String describePartition(int sourceIndex) {
+    return "partition %d of topic '%s'"
+        .formatted(locateSource(sourceIndex).partition(), getInputTopicName(sourceIndex));
+  }
+
+  /** Like {@link #describePartition}, but without the topic if the job has only one. */
+  public String formatPartition(int sourceIndex) {
+    return input.ranges().isEmpty() ? "partition " + sourceIndex : describePartition(sourceIndex);
+  }
+
   /**
-   * Returns the job with at least {@code partitionCount} partitions. New ones start at offset 0.
+   * Returns the explanation if a topic of {@code available} has too few partitions for this job.
    */
-  public JobTopology withPartitionCount(int partitionCount) {
-    List<Long> startOffsets = padOffsets(input.startOffsets(), partitionCount);
+  public Optional<String> findPartitionShortage(SourceLayout available, String subject) {
+    List<String> topics = plan.source().listTopics();
+    SourceLayout layout = input.createLayout();
+    for (int index = 0; index < topics.size(); index++) {
+      if (available.countPartitions(index) < layout.countPartitions(index)) {
+        return Optional.of(
+            "input topic '%s' has %d partitions, but %s needs at least %d"
+                .formatted(
+                    topics.get(index),
+                    available.countPartitions(index),
+                    subject,
+                    layout.countPartitions(index)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the job with at least {@code partitionCount} partitions of one topic. */
+  public JobTopology withPartitionCount(int topicIndex, int partitionCount) {
+    return withPartitionsOf(input.createLayout().withPartitionCount(topicIndex, partitionCount));
+  }
+
+  /** Returns the job with all partitions of {@code layout}. New ones start at offset 0. */
+  public JobTopology withPartitionsOf(SourceLayout layout) {
+    InputTopic grown = input.withLayout(input.createLayout().withPartitionsOf(layout));
+    List<Long> startOffsets = grown.startOffsets();
     List<ViewGroup> groups =
         addedGroups.stream()
             .map(
@@ -187,7 +241,7 @@ public record JobTopology(
                         group.checksEarlierViews(),
                         group.recompiledViews()))
             .toList();
-    return withStages(plan, startOffsets, results, groups);
+    return withInput(grown).withStages(plan, startOffsets, results, groups);
   }
 
   public JobTopology withStages(

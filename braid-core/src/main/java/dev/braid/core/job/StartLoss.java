@@ -31,7 +31,8 @@ public record StartLoss(
   }
 
   /** Returns what is lost, for the operator. */
-  public String describeLoss() {
+  public String describeLoss(JobTopology job) {
+    String partition = job.formatPartition(source.index());
     long from = JobOffsets.toKafkaOffset(fromOffset);
     long to = JobOffsets.toKafkaOffset(toOffset);
     if (cause == Diagnosis.Kind.EXPIRY_LOST) {
@@ -42,14 +43,13 @@ public record StartLoss(
       return "the published events that Kafka lost, in any partition";
     }
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
-      return "the events of hot keys before offset %d of partition %d"
-          .formatted(to, source.index());
+      return "the events of hot keys before offset %d of %s".formatted(to, partition);
     }
     String records =
         JobOffsets.getGeneration(fromOffset) == JobOffsets.getGeneration(toOffset)
-            ? "offsets %d to %d of partition %d".formatted(from, to - 1, source.index())
-            : "the records that partition %d had from offset %d on, unless it has them again from offset %d on"
-                .formatted(source.index(), from, to);
+            ? "offsets %d to %d of %s".formatted(from, to - 1, partition)
+            : "the records that %s had from offset %d on, unless it has them again from offset %d on"
+                .formatted(partition, from, to);
     return affectsOnlySource() ? "no events, but the rejected_count of " + records : records;
   }
 }

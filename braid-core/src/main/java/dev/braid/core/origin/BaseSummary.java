@@ -97,7 +97,7 @@ final class BaseSummary {
     for (TaskId source : listSources()) {
       for (LogPosition position : getCoverage(source).listReadPositions()) {
         int leaderEpoch =
-            origin.resumeOffsets().isEmpty()
+            !origin.hasResumeOffset(source.index())
                 ? position.leaderEpoch()
                 : RecordBatch.UNKNOWN_LEADER_EPOCH;
         queries.add(new InputInspector.Query(source.index(), leaderEpoch));

@@ -67,7 +67,7 @@ final class GapPlanner {
    */
   void planGaps(List<AcceptedGap> jobGaps, List<StartLoss> jobLosses) {
     coverage.getInheritedGaps().listGaps().forEach(this::inheritGap);
-    if (origin.resumeOffsets().isEmpty()) {
+    if (!origin.hasResumeOffset(source.index())) {
       omitTruncatedRecords(origin.getFinding(source));
       origin.findings().stream()
           .filter(this::isUnreadableRange)

@@ -5,8 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Kafka topic that a job reads.
+ * The Kafka topics that a job reads.
  *
+ * @param topic their names, joined by {@link #TOPIC_SEPARATOR}
  * @param strictTypes true if strings and numbers are not converted into each other, names match
  *     only in their declared letter case, and every failure rejects its record for all views
  * @param startMillis reading starts at each partition's first record with at least this Kafka
@@ -21,6 +22,7 @@ public record SourcePlan(
     boolean strictTypes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long startMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimestampUnit timestampUnit) {
+  public static final String TOPIC_SEPARATOR = ";";
   public static final long EARLIEST = 0;
   public static final long LATEST = Long.MAX_VALUE;
 
@@ -50,6 +52,15 @@ public record SourcePlan(
       List<SourceColumn> columns,
       boolean strictTypes) {
     this(name, bootstrapServers, topic, columns, strictTypes, EARLIEST);
+  }
+
+  /** Splits the names or the ids of topics. Neither can contain the separator. */
+  public static List<String> splitTopics(String joined) {
+    return List.of(joined.split(TOPIC_SEPARATOR, -1));
+  }
+
+  public List<String> listTopics() {
+    return splitTopics(topic);
   }
 
   public SourcePlan withBootstrapServers(String servers) {

@@ -64,7 +64,7 @@ public final class RepairPlanner {
       long wallMillis) {
     List<TaskReport> failures =
         reports.stream().filter(report -> report.state() == TaskState.FAILED).toList();
-    RepairPlanner planner = new RepairPlanner(job, topics, wallMillis);
+    RepairPlanner planner = new RepairPlanner(job, topics.arrangeFor(job), wallMillis);
     listResultLosses(job, reports).forEach(planner::acceptResultLoss);
     return new RepairPlan(job, planner.repairJob(failures, resumeOffsets), failures);
   }
@@ -108,10 +108,12 @@ public final class RepairPlanner {
   private JobTopology repairJob(List<TaskReport> failures, ResumeOffsets resumeOffsets) {
     checkInputTopic(failures, resumeOffsets);
     List<Long> newTopicOffsets =
-        isInputRecreated() ? resumeOffsets.resolveOffsets(job, topics) : List.of();
+        isInputRecreated()
+            ? resumeOffsets.resolveOffsets(job, topics, this::isTopicRecreated)
+            : List.of();
     for (TaskReport failure : failures) {
       TaskId task = failure.task();
-      if (task.kind() == TaskKind.SOURCE && isInputRecreated()) {
+      if (readsRecreatedTopic(task)) {
         gaps.add(
             new SkipPlanner(job, failure, topics, wallMillis)
                 .planNewTopic(newTopicOffsets.get(task.index())));
@@ -188,6 +190,15 @@ public final class RepairPlanner {
     return !topics.inputTopicId().equals(job.input().topicId());
   }
 
+  private boolean isTopicRecreated(int topicIndex) {
+    return job.input().isReplaced(topicIndex, topics.inputTopicId());
+  }
+
+  private boolean readsRecreatedTopic(TaskId task) {
+    return task.kind() == TaskKind.SOURCE
+        && isTopicRecreated(job.locateSource(task.index()).topicIndex());
+  }
+
   private void checkInputTopic(List<TaskReport> failures, ResumeOffsets resumeOffsets) {
     String topic = job.plan().source().topic();
     if (resumeOffsets.isStated() && !isInputRecreated()) {
@@ -195,17 +206,12 @@ public final class RepairPlanner {
           "--resume-from applies only to a recreated input topic, but '%s' is the one that the job has read"
               .formatted(topic));
     }
-    if (topics.endOffsets().size() < job.countSources()) {
-      throw new IllegalArgumentException(
-          "input topic '%s' has %d partitions, but the job needs at least %d"
-              .formatted(topic, topics.endOffsets().size(), job.countSources()));
-    }
     Set<TaskId> failedTasks = failures.stream().map(TaskReport::task).collect(Collectors.toSet());
     for (TaskId task : job.listTasks()) {
-      if (isInputRecreated() && task.kind() == TaskKind.SOURCE && !failedTasks.contains(task)) {
+      if (readsRecreatedTopic(task) && !failedTasks.contains(task)) {
         throw new IllegalArgumentException(
             "input topic '%s' was recreated, but %s has not stopped yet; try again in a few seconds"
-                .formatted(topic, job.getTaskName(task)));
+                .formatted(job.getInputTopicName(task.index()), job.getTaskName(task)));
       }
     }
   }

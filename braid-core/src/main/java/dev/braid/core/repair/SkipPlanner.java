@@ -31,8 +31,8 @@ final class SkipPlanner {
       throw new RepairRefusedException(
           job,
           source,
-          "not every aggregate and partial task has saved all that it may have published of partition %d. If one of them is still starting or writing a checkpoint, try again later"
-              .formatted(source.index()));
+          "not every aggregate and partial task has saved all that it may have published of %s. If one of them is still starting or writing a checkpoint, try again later"
+              .formatted(job.formatPartition(source.index())));
     }
   }
 

@@ -279,7 +279,7 @@ final class BatchBuilder implements DeltaConsumer {
     sizeBytes += byteCount;
     if (sizeBytes - maxBatchBytes > maxOverrunBytes) {
       throw new PermanentFailureException(
-          ("the updates of one record of partition %d exceed %d bytes, summed over all windows of"
+          ("the updates of one record of source %d exceed %d bytes, summed over all windows of"
                   + " the job's views; the limit grows with the worker's heap")
               .formatted(partition, maxOverrunBytes));
     }

@@ -166,11 +166,9 @@ final class DeltaSender {
               receivers.getCursor(receiver),
               resumeOffset,
               Long.MAX_VALUE),
-          "cannot replay partition "
-              + context.getId().index()
-              + " of topic '"
-              + context.getTopology().plan().source().topic()
-              + "' from offset "
+          "cannot replay "
+              + context.getTopology().describePartition(context.getId().index())
+              + " from offset "
               + receivers.getCursor(receiver)
               + ": "
               + cause);

@@ -75,7 +75,7 @@ final class InputHealth {
               Cause.UNCLEAN_ELECTION_ENABLED,
               nowNanos - cleanSettingNanos,
               "Input topic '%s' has unclean.leader.election.enable=true, so Kafka can lose published events. Set it to false"
-                  .formatted(context.getTopology().plan().source().topic()))
+                  .formatted(context.getTopology().getInputTopicName(context.getId().index())))
           .ifPresent(statistics.problems()::add);
     }
   }
@@ -130,9 +130,8 @@ final class InputHealth {
 
   private Optional<DeliveryProblem> createProblem(Cause cause, long durationNanos, String detail) {
     String message =
-        "Cannot read partition %d of topic '%s': %s"
-            .formatted(
-                context.getId().index(), context.getTopology().plan().source().topic(), detail);
+        "Cannot read %s: %s"
+            .formatted(context.getTopology().describePartition(context.getId().index()), detail);
     return DeliveryProblem.createIfLasting(cause, durationNanos, message);
   }
 }

@@ -40,11 +40,7 @@ final class LeaderEpochHistory {
   private int minNextEpoch = UNKNOWN_LEADER_EPOCH;
 
   /** Creates a history that knows no offset. */
-  LeaderEpochHistory(String topic, int partition) {
-    this("partition " + partition + " of topic '" + topic + "'");
-  }
-
-  private LeaderEpochHistory(String partitionName) {
+  LeaderEpochHistory(String partitionName) {
     this.partitionName = partitionName;
   }
 

@@ -265,9 +265,9 @@ final class PartitionMonitor {
 
   private PermanentFailureException describeTruncation(String finding, Diagnosis diagnosis) {
     return new PermanentFailureException(
-        "partition %d of topic '%s' was truncated: %s"
-            .formatted(
-                context.getId().index(), context.getTopology().plan().source().topic(), finding),
+        context.getTopology().describePartition(context.getId().index())
+            + " was truncated: "
+            + finding,
         diagnosis);
   }
 
@@ -309,7 +309,8 @@ final class PartitionMonitor {
     offsetsRequestNanos = mark.nanos();
     // A partition that the job does not list yet may hold earlier events.
     if (result.isPartitionCountCurrent()
-        && result.partitionCount() <= context.getTopology().countSources()) {
+        && result.partitionCount()
+            <= context.getTopology().countTopicPartitions(context.getId().index())) {
       if (pendingMarks.size() == MAX_PENDING_MARKS) {
         discardEverySecondMark();
       }

@@ -37,8 +37,7 @@ public record ReplayBasis(
             Map.of()),
         UNKNOWN_TRIM_OFFSET,
         HotSetHistory.createEmpty(),
-        new LeaderEpochHistory(
-            context.getTopology().plan().source().topic(), context.getId().index()),
+        new LeaderEpochHistory(context.getTopology().describePartition(context.getId().index())),
         /* checkedLeaderEpoch= */ 0);
   }
 

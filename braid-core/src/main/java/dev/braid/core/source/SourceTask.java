@@ -136,7 +136,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             .orElse(EmitLimit.NONE);
     this.observer =
         new PartitionObserver(topology, partition, metadata.hotKeys(), metadata.rejections());
-    this.leaderEpochs = new LeaderEpochHistory(topology.plan().source().topic(), partition);
+    this.leaderEpochs = new LeaderEpochHistory(topology.describePartition(partition));
     leaderEpochs.restoreFrom(metadata.leaderEpochs());
     this.clocks = new PartitionClocks(context, metadata.clocks());
     this.gaps = new PartitionGaps(topology, partition);
@@ -689,7 +689,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             offsets.startOffset() / blockSize,
             firstReplayableOffset / blockSize,
             context.getSettings().maxHotSetCount());
-    if (offsets.partitionCount() > context.getTopology().countSources()) {
+    if (offsets.partitionCount()
+        > context.getTopology().countTopicPartitions(context.getId().index())) {
       onPartitionsAdded.accept(offsets.partitionCount());
     }
   }

@@ -251,7 +251,7 @@ public final class WarmUpJob implements WarmUp {
     }
 
     @Override
-    public void handlePartitionCount(int jobId, int partitionCount) {}
+    public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {}
 
     @Override
     public void handleSwitchProposal(SwitchProposal proposal) {}

@@ -40,9 +40,7 @@ import dev.braid.core.placement.WorkerSession;
 import dev.braid.state.store.StoreResources;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +65,7 @@ public final class WorkerAgent {
   private final List<String> configuredAddresses;
   private final Set<String> coordinatorAddresses;
 
-  private final Map<Integer, Integer> partitionCounts = new TreeMap<>();
+  private final Set<PartitionCount> partitionCounts = new LinkedHashSet<>();
   private final Set<Long> preloadedTaskKeys = new TreeSet<>();
   private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
@@ -159,10 +157,11 @@ public final class WorkerAgent {
   }
 
   /**
-   * Passes on, with the next heartbeat, that a job's input has {@code partitionCount} partitions.
+   * Passes on, with the next heartbeat, that an input topic of a job has {@code partitionCount}
+   * partitions.
    */
-  public void handlePartitionCount(int jobId, int partitionCount) {
-    partitionCounts.merge(jobId, partitionCount, Math::max);
+  public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {
+    partitionCounts.add(new PartitionCount(jobId, topicIndex, partitionCount));
   }
 
   /** Sends this worker's load to the coordinators, if it has a session. */
@@ -415,7 +414,7 @@ public final class WorkerAgent {
 
   /** Sends each observation once. Its origin repeats it for as long as it is true. */
   private void sendObservations(Session current) {
-    partitionCounts.forEach((jobId, count) -> broadcastMessage(new PartitionCount(jobId, count)));
+    partitionCounts.forEach(this::broadcastMessage);
     partitionCounts.clear();
     // A worker that only a minority hears could not run the tasks, and is about to be revoked.
     if (!preloadedTaskKeys.isEmpty() && current.lease().isValid()) {

@@ -163,7 +163,7 @@ class MessageCodecTest {
                     true,
                     new CheckpointRecord(true, 2, 1L << 41, 7),
                     List.of(new ResultLoss(1, 7, -5, 1L << 41))))),
-        new ControlMessage.PartitionCount(1, 12),
+        new ControlMessage.PartitionCount(1, 2, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),
         new ControlMessage.PreloadedTasks(9, List.of(1L << 40, 3L)),
         new ControlMessage.CrashReport(9, 1, task, 3, "cause"),

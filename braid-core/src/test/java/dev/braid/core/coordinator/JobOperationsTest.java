@@ -310,7 +310,7 @@ class JobOperationsTest {
 
   @Test
   void discoveredPartitionsStartAtOffsetZeroAndRestartNothing() {
-    worker.agent.handlePartitionCount(topology.id(), 6);
+    worker.agent.handlePartitionCount(topology.id(), 0, 6);
 
     cluster.runFor(300);
 

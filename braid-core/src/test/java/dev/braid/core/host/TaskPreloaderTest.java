@@ -126,7 +126,7 @@ class TaskPreloaderTest {
     public void handleTaskReport(TaskReport report) {}
 
     @Override
-    public void handlePartitionCount(int jobId, int partitionCount) {}
+    public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {}
 
     @Override
     public void handleSwitchProposal(SwitchProposal proposal) {}

@@ -46,7 +46,7 @@ class JobDefinitionTest {
     assertThat(PartitionRules.of(upgraded, 0).isSwitchPending()).isTrue();
 
     RuleSwitches switches = new RuleSwitches(Map.of(TaskId.ofSource(0).pack(), 10L));
-    JobTopology job = reloadJob(upgraded.withRuleSwitches(switches).withPartitionCount(2));
+    JobTopology job = reloadJob(upgraded.withRuleSwitches(switches).withPartitionCount(0, 2));
 
     List<String> epochKeys = listKeys(job, 0, 0, formatRecord("20270106122000", "s"));
     List<String> dateKeys = listKeys(job, 0, 0, formatRecord("\"2027-01-06T12:20:00Z\"", "s"));
@@ -62,7 +62,7 @@ class JobDefinitionTest {
     JobTopology upgraded = reloadJob(createJobByTime(languageVersion, unit));
     assertThat(PartitionRules.of(upgraded, 0).isSwitchPending()).isTrue();
 
-    JobTopology job = reloadJob(storeSwitch(upgraded, 10).withPartitionCount(2));
+    JobTopology job = reloadJob(storeSwitch(upgraded, 10).withPartitionCount(0, 2));
 
     List<String> epochKeys = listKeys(job, 0, 0, formatRecord("20270106", "s"));
     List<String> dateKeys = listKeys(job, 0, 0, formatRecord("\"2027-01-06T00:00:00Z\"", "s"));
@@ -117,7 +117,7 @@ class JobDefinitionTest {
 
   @Test
   void addedStrictViewRejectsARecordThatFailsInAnEarlierView() {
-    JobTopology group = reloadJob(createUpdatedStrictJob().withPartitionCount(2)).selectGroup(1);
+    JobTopology group = reloadJob(createUpdatedStrictJob().withPartitionCount(0, 2)).selectGroup(1);
 
     assertThat(listKeys(group, 0, 0, OVERSIZED_SELLER)).isEmpty();
     assertThat(listKeys(group, 0, 0, formatRecord("1", "s"))).hasSize(1);
@@ -188,7 +188,7 @@ class JobDefinitionTest {
 
     assertThat(getTopology(receiveJob(first, first.getVersion(), job))).isSameAs(firstCopy);
     assertThat(getTopology(receiveJob(first, 0, job))).isSameAs(firstCopy);
-    JobTopology grown = job.withPartitionCount(5);
+    JobTopology grown = job.withPartitionCount(0, 5);
     assertThat(getTopology(receiveJob(first, first.getVersion(), grown)).countSources())
         .isEqualTo(5);
   }

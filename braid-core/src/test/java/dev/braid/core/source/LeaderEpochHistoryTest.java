@@ -32,7 +32,7 @@ class LeaderEpochHistoryTest {
   void knowsExactlyTheInsertedOffsetsInAnyOrder() {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
-      LeaderEpochHistory history = new LeaderEpochHistory("events", 0);
+      LeaderEpochHistory history = new LeaderEpochHistory("partition 0 of topic 'events'");
       BitSet insertedOffsets = new BitSet();
       for (int round = 0; round < 12; round++) {
         int fromOffset = random.nextInt(OFFSET_COUNT);
@@ -99,7 +99,7 @@ class LeaderEpochHistoryTest {
     JobTopology job = SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
     job =
         job.withRepairs(job.input().topicId(), job.results(), new Repairs(List.of(gap), Map.of()));
-    LeaderEpochHistory history = new LeaderEpochHistory("events", 0);
+    LeaderEpochHistory history = new LeaderEpochHistory("partition 0 of topic 'events'");
     history.setTruncations(new PartitionGaps(job, 0).listTruncations());
     return history;
   }
@@ -120,7 +120,7 @@ class LeaderEpochHistoryTest {
   @ParameterizedTest
   @CsvSource({"5, 11", "11, 12", "14, 25", "5, 25", "14, 40"})
   void refusesARangeThatOverlapsAnotherLeaderEpoch(long fromOffset, long toOffset) {
-    LeaderEpochHistory history = new LeaderEpochHistory("events", 0);
+    LeaderEpochHistory history = new LeaderEpochHistory("partition 0 of topic 'events'");
     history.insertRange(10, 15, 1);
     history.insertRange(30, 31, 2);
 

@@ -1,14 +1,17 @@
 package dev.braid.server.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An accepted gap in a reply, with Kafka's offsets. docs/http.md defines the fields. */
 record GapReport(
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topic,
     int partition,
     long fromOffset,
     long toOffset,
@@ -31,7 +34,10 @@ record GapReport(
     List<TaskId> tasks = gap.tasks().isEmpty() ? List.of(gap.source()) : gap.tasks();
     ResultLoss resultLoss = gap.resultLoss();
     return new GapReport(
-        resultLoss == null ? gap.source().index() : resultLoss.partition(),
+        resultLoss == null ? job.findTopicLabel(gap.source().index()) : null,
+        resultLoss == null
+            ? job.locateSource(gap.source().index()).partition()
+            : resultLoss.partition(),
         JobOffsets.toKafkaOffset(gap.fromOffset()),
         JobOffsets.toKafkaOffset(gap.toOffset()),
         Labels.formatEnum(gap.cause()),

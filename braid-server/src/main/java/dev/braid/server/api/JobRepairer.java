@@ -242,7 +242,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
                             String.join(", ", GapReport.describeGap(job, gap).tasks()),
                             gap.cause() == Diagnosis.Kind.EXPIRY_LOST || gap.resultLoss() != null
                                 ? ""
-                                : ", of partition " + gap.source().index() + ",",
+                                : ", of " + job.formatPartition(gap.source().index()) + ",",
                             gap.describeLoss(job)))
             .collect(Collectors.joining("; "));
     return "an exact repair is not possible: %s%s. To accept that, run `braid repair %s --accept-loss`"

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.host.TaskState;
@@ -38,7 +39,7 @@ record JobReport(
     @Nullable Long rejectedCount,
     long rejectedCountLowerBound,
     boolean rejectedCountIsCurrent,
-    List<RejectedRecord> rejectedRecords,
+    List<Rejection> rejectedRecords,
     List<ViewRejections> viewRejections,
     @Nullable Long unmatchedCount,
     long unmatchedCountLowerBound,
@@ -54,6 +55,12 @@ record JobReport(
   private static final int MAX_LIST_LENGTH = 1_000;
 
   /** {@code key} is the text of the one grouping column, or a list of the texts of several. */
+  record Rejection(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topic,
+      int partition,
+      long offset,
+      String reason) {}
+
   record HotKey(String view, @Nullable Object key) {}
 
   /** Views that one update has added, and the counts of their own source tasks. */
@@ -61,7 +68,7 @@ record JobReport(
       List<String> views,
       @Nullable Long lagOffsets,
       long rejectedCount,
-      List<RejectedRecord> rejectedRecords,
+      List<Rejection> rejectedRecords,
       long unmatchedCount) {}
 
   record Failure(String task, @Nullable String cause) {}
@@ -107,7 +114,7 @@ record JobReport(
         rejected.findExactCount(),
         rejected.lowerBound(),
         statistics.sumOverSources(TaskMetric.REJECTED_RECORDS) != null,
-        listRejections(rejections.stream()),
+        listRejections(job, rejections.stream()),
         ViewRejections.describeViews(job, rejections),
         unmatched.findExactCount(),
         unmatched.lowerBound(),
@@ -120,7 +127,8 @@ record JobReport(
                         Labels.listViewNames(job.selectGroup(group)),
                         statistics.sumOverSources(group, TaskMetric.LAG_OFFSETS),
                         countRejections(rejections, group),
-                        listRejections(rejections.stream().filter(entry -> entry.group() == group)),
+                        listRejections(
+                            job, rejections.stream().filter(entry -> entry.group() == group)),
                         countUnmatchedRecords(rejections, group)))
             .toList(),
         statistics.listSources().stream()
@@ -155,7 +163,8 @@ record JobReport(
   }
 
   /** Lists a record that several groups have rejected once, with the reason of the first group. */
-  private static List<RejectedRecord> listRejections(Stream<PartitionRejections> rejections) {
+  private static List<Rejection> listRejections(
+      JobTopology job, Stream<PartitionRejections> rejections) {
     Map<List<Number>, RejectedRecord> recordsByPosition = new LinkedHashMap<>();
     rejections
         .flatMap(entry -> entry.recentRecords().stream())
@@ -163,7 +172,16 @@ record JobReport(
             record ->
                 recordsByPosition.putIfAbsent(
                     List.of(record.partition(), record.offset()), record));
-    return recordsByPosition.values().stream().limit(MAX_LIST_LENGTH).toList();
+    return recordsByPosition.values().stream()
+        .limit(MAX_LIST_LENGTH)
+        .map(
+            record ->
+                new Rejection(
+                    job.findTopicLabel(record.partition()),
+                    job.locateSource(record.partition()).partition(),
+                    record.offset(),
+                    record.reason()))
+        .toList();
   }
 
   private static HotKey describeHotKey(JobTopology job, TaskStatistics.HotKey hotKey) {

@@ -180,7 +180,9 @@ final class JobSubmitter {
     JobPlan plan = DerivedSubmission.matchPlan(original, request.plan());
     requireWorkers(cluster);
     InputTopic input =
-        topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST));
+        DerivedSubmission.arrangeInput(
+            original,
+            topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST)));
     List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
     List<ResultTopic> results =
         List.copyOf(prepareResultTopics(plan, plan.sinks(), input, cluster).values());
@@ -234,6 +236,7 @@ final class JobSubmitter {
     PlanChange change = PlanChange.comparePlans(job, request.plan());
     StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
     List<Long> startOffsets = List.of();
+    JobTopology grown = job;
     if (!change.addedViews().isEmpty()) {
       InputTopic input =
           topics
@@ -244,22 +247,24 @@ final class JobSubmitter {
             "input topic '%s' was recreated after job '%s' had started"
                 .formatted(change.source().topic(), job.name()));
       }
-      startOffsets = input.startOffsets();
+      grown = job.withPartitionsOf(input.createLayout());
+      startOffsets = input.withLayout(grown.input().createLayout()).startOffsets();
       TimeUnitCheck.checkNewViews(change.source(), change.addedViews(), input, topics);
       checkAddedViewSize(
           change.addedViews(), startOffsets.size(), cluster.status().countActiveWorkers());
       for (JobStatus status : cluster.jobs()) {
         if (status.topology().id() == job.id()) {
-          StoredJobChecks.checkAddedViewStart(status, request, startOffsets);
+          StoredJobChecks.checkAddedViewStart(status, request);
           if (!StoredJobChecks.statesOwnStart(job, request)) {
+            StoredJobChecks.checkStartOffsets(grown, startOffsets);
             JobStatus checked = new TruncationCheckWait(access, client, job).waitForChecks().join();
-            StoredJobChecks.checkAddedViewStart(checked, request, startOffsets);
+            StoredJobChecks.checkAddedViewStart(checked, request);
           }
         }
       }
     }
     return new JobUpdate(
-        job,
+        grown,
         request.plan(),
         startOffsets,
         prepareResultTopics(
@@ -279,7 +284,7 @@ final class JobSubmitter {
       throws TopicException {
     int workerCount = cluster.status().countActiveWorkers();
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
-    usersByTopicId.put(input.topicId(), "this job's source");
+    input.listTopicIds().forEach(id -> usersByTopicId.put(id, "this job's source"));
     int defaultPartitionCount = JobDefaults.chooseResultPartitionCount(workerCount);
     int maxTaskCount = JobDefaults.chooseSinkTaskCount(workerCount, defaultPartitionCount);
     Map<String, ResultTopic> results = new LinkedHashMap<>();

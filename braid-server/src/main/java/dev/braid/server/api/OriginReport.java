@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
@@ -15,6 +16,7 @@ record OriginReport(String job, String state, int lossCount, List<Loss> losses) 
 
   /** A {@link StartLoss} with Kafka's offsets. */
   record Loss(
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topic,
       int partition,
       long fromOffset,
       long toOffset,
@@ -39,11 +41,12 @@ record OriginReport(String job, String state, int lossCount, List<Loss> losses) 
 
   private static Loss describeLoss(JobTopology job, StartLoss loss) {
     return new Loss(
-        loss.source().index(),
+        job.findTopicLabel(loss.source().index()),
+        job.locateSource(loss.source().index()).partition(),
         JobOffsets.toKafkaOffset(loss.fromOffset()),
         JobOffsets.toKafkaOffset(loss.toOffset()),
         Labels.formatEnum(loss.cause()),
-        loss.describeLoss(),
+        loss.describeLoss(job),
         job.listViews(loss.source().stage()).stream().map(ViewPlan::name).toList(),
         loss.tasks().stream().map(job::getTaskName).toList());
   }

@@ -10,6 +10,7 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.repair.ResumeOffsets;
+import dev.braid.core.repair.TopicSnapshot;
 import dev.braid.server.http.HttpException;
 import java.util.List;
 import java.util.Map;
@@ -76,13 +77,19 @@ record OriginRequest(String jobName, boolean acceptsLoss, ResumeOffsets resumeOf
       JobTopology original, SourcePlan source, InputTopic input, TopicAdministrator topics)
       throws TopicException {
     DerivedSubmission.checkInput(original, input, resumeOffsets.isStated());
-    return resumeOffsets.isStated()
-        ? resumeOffsets.resolveOffsets(
-            original.withPartitionCount(input.startOffsets().size()),
-            topics
-                .bindToCluster(source.bootstrapServers(), input.clusterId())
-                .captureTopics(source, Map.of()))
-        : List.of();
+    if (!resumeOffsets.isStated()) {
+      return List.of();
+    }
+    JobTopology job =
+        DerivedSubmission.adoptSource(original, source).withPartitionsOf(input.createLayout());
+    TopicSnapshot snapshot =
+        topics
+            .bindToCluster(source.bootstrapServers(), input.clusterId())
+            .captureTopics(source, Map.of());
+    return resumeOffsets.resolveOffsets(
+        job,
+        snapshot.arrangeFor(job),
+        topicIndex -> DerivedSubmission.isTopicReplaced(original, input, topicIndex));
   }
 
   private static Optional<JobStatus> findJob(String name, List<JobStatus> jobs) {

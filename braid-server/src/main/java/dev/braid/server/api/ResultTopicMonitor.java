@@ -134,7 +134,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
 
   /** Returns whether a job reads {@code topic}, which would stop if the topic were compacted. */
   static boolean isJobInput(ResultTopic topic, List<JobStatus> jobs) {
-    return jobs.stream().anyMatch(job -> job.topology().input().topicId().equals(topic.topicId()));
+    return jobs.stream()
+        .anyMatch(job -> job.topology().input().listTopicIds().contains(topic.topicId()));
   }
 
   private static CompletableFuture<Boolean> runCheck(TopicCheck check, Executor executor) {

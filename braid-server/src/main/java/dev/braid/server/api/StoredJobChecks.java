@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Refuses an update or a resumption that does not fit what Kafka holds now. */
@@ -36,7 +38,12 @@ final class StoredJobChecks {
     SourcePlan source = stored.plan().source();
     topicsByChange.put(
         new AddressChange(source.bootstrapServers(), moved.plan().source().bootstrapServers()),
-        new ArrayList<>(List.of(new Topic(source.topic(), stored.input().topicId()))));
+        IntStream.range(0, source.listTopics().size())
+            .mapToObj(
+                index ->
+                    new Topic(
+                        source.listTopics().get(index), stored.input().listTopicIds().get(index)))
+            .collect(Collectors.toCollection(ArrayList::new)));
     for (int index = 0; index < stored.results().size(); index++) {
       SinkPlan sink = stored.plan().sinks().get(index);
       topicsByChange
@@ -64,18 +71,20 @@ final class StoredJobChecks {
   }
 
   /**
-   * Checks that views that start at {@code startOffsets} count all that the job's first views do,
-   * unless {@code request} states where they start. Repeating those views' start time does not.
+   * Checks that Kafka has not lost records, so that added views count all that the job's first
+   * views do, unless {@code request} states where they start. Repeating those views' start time
+   * does not.
    */
-  static void checkAddedViewStart(
-      JobStatus status, SubmitRequest request, List<Long> startOffsets) {
+  static void checkAddedViewStart(JobStatus status, SubmitRequest request) {
     JobTopology job = status.topology();
     if (statesOwnStart(job, request)) {
       return;
     }
-    if (job.repairs().gaps().stream()
-        .anyMatch(gap -> gap.cause() == Diagnosis.Kind.TOPIC_CHANGED)) {
-      throw createPartialTotalsRefusal(job, "its records when it was recreated");
+    for (AcceptedGap gap : job.repairs().gaps()) {
+      if (gap.cause() == Diagnosis.Kind.TOPIC_CHANGED) {
+        throw createPartialTotalsRefusal(
+            job, gap.source().index(), "its records when it was recreated");
+      }
     }
     Stream<TaskId> repairedSources =
         job.repairs().gaps().stream()
@@ -84,17 +93,25 @@ final class StoredJobChecks {
     Optional<TaskId> truncatedSource =
         Stream.concat(repairedSources, status.truncatedSources().stream()).findFirst();
     if (truncatedSource.isPresent()) {
+      int sourceIndex = truncatedSource.get().index();
       throw createPartialTotalsRefusal(
-          job, "records of partition " + truncatedSource.get().index() + " in a truncation");
+          job,
+          sourceIndex,
+          "records of partition " + job.locateSource(sourceIndex).partition() + " in a truncation");
     }
-    List<Long> jobOffsets = job.withPartitionCount(startOffsets.size()).input().startOffsets();
-    for (int partition = 0; partition < startOffsets.size(); partition++) {
-      long jobOffset = jobOffsets.get(partition);
-      if (startOffsets.get(partition) > jobOffset) {
+  }
+
+  /** Checks that views that start at {@code startOffsets} start no later than {@code job}. */
+  static void checkStartOffsets(JobTopology job, List<Long> startOffsets) {
+    for (int index = 0; index < startOffsets.size(); index++) {
+      long jobOffset = job.input().startOffsets().get(index);
+      if (startOffsets.get(index) > jobOffset) {
         throw createPartialTotalsRefusal(
             job,
+            index,
             "offsets %d to %d of partition %d"
-                .formatted(jobOffset, startOffsets.get(partition) - 1, partition));
+                .formatted(
+                    jobOffset, startOffsets.get(index) - 1, job.locateSource(index).partition()));
       }
     }
   }
@@ -105,11 +122,12 @@ final class StoredJobChecks {
     return request.statesStart() && !(isTime && startMillis == job.plan().source().startMillis());
   }
 
-  private static HttpException createPartialTotalsRefusal(JobTopology job, String loss) {
+  private static HttpException createPartialTotalsRefusal(
+      JobTopology job, int sourceIndex, String loss) {
     return HttpException.ofConflict(
         ("an added view would count less than the other views of job '%s', because topic '%s' has lost %s."
                 + " To accept that, give the source start_from = 'earliest', 'latest' or a later time")
-            .formatted(job.name(), job.plan().source().topic(), loss));
+            .formatted(job.name(), job.getInputTopicName(sourceIndex), loss));
   }
 
   private static boolean hasAnyTopic(String servers, List<Topic> topics, TopicAdministrator kafka)

@@ -18,6 +18,7 @@ record TaskListing(List<Entry> tasks) {
   record Entry(
       String id,
       String kind,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String topic,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer partition,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long startOffset,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String view,
@@ -51,7 +52,8 @@ record TaskListing(List<Entry> tasks) {
     return new Entry(
         job.getTaskName(task),
         Labels.formatEnum(task.kind()),
-        task.kind() == TaskKind.SOURCE ? task.index() : null,
+        task.kind() == TaskKind.SOURCE ? job.findTopicLabel(task.index()) : null,
+        task.kind() == TaskKind.SOURCE ? job.locateSource(task.index()).partition() : null,
         task.kind() == TaskKind.SOURCE
             ? job.getGroup(task.stage()).startOffsets().get(task.index())
             : null,

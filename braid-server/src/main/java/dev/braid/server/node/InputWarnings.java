@@ -111,10 +111,10 @@ final class InputWarnings {
     }
     RejectedRecord last = records.get(records.size() - 1);
     // The exception of a user-defined function can put any text into a reason.
-    return "One is at offset %s of partition %s: %s"
+    return "One is at offset %s of %s: %s"
         .formatted(
             last.offset(),
-            last.partition(),
+            job.formatPartition(last.partition()),
             last.reason().replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " "));
   }
 }

@@ -323,8 +323,8 @@ public final class WorkerNode {
     }
 
     @Override
-    public void handlePartitionCount(int jobId, int partitionCount) {
-      heartbeatLoop.execute(() -> agent.handlePartitionCount(jobId, partitionCount));
+    public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {
+      heartbeatLoop.execute(() -> agent.handlePartitionCount(jobId, topicIndex, partitionCount));
     }
 
     @Override

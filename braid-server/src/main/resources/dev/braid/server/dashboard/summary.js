@@ -56,8 +56,10 @@ export function renderFailures({ failures, problems, accepted_gaps: gaps }) {
   }
   lines.push(...problems.map(describeProblem));
   if (gaps.length > 0) {
-    const { partition, loss } = gaps.at(-1);
-    lines.push(`Rows may lack records. Accepted gaps: ${gaps.length}. The latest, in partition ${partition}: ${loss}.`);
+    const gap = gaps.at(-1);
+    lines.push(
+      `Rows may lack records. Accepted gaps: ${gaps.length}. The latest, in partition ${formatPartition(gap)}: ${gap.loss}.`,
+    );
   }
   renderIfChanged(getElement("failures"), lines, () =>
     lines.map((line) => createElement("p", { className: "banner" }, line)),
@@ -88,7 +90,7 @@ export function renderRejections(job) {
       ? createHint("Records that are not valid for the job's source appear here.")
       : createTable(
           ["Partition", "Offset", "Reason"],
-          records.map(({ partition, offset, reason }) => createRow(partition, offset, createSpan("wrap", reason))),
+          records.map((record) => createRow(formatPartition(record), record.offset, createSpan("wrap", record.reason))),
         ),
   );
 }
@@ -101,4 +103,8 @@ function describeProblem({ cause, task_count: taskCount, duration_ms: durationMi
 function describeShare(count, total, noun) {
   const color = count === total && total > 0 ? "healthy" : "warning";
   return [`fact ${color}`, `${formatInteger(count)} of ${formatInteger(total)} ${noun}`];
+}
+
+function formatPartition({ topic, partition }) {
+  return topic ? `${topic}:${partition}` : partition;
 }

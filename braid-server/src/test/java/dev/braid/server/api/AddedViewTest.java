@@ -48,9 +48,9 @@ class AddedViewTest {
     SubmitRequest requestWithStart =
         parseUpdate(job, UPDATED_SQL.replace("WITH (", "WITH (start_from = 'earliest', "));
 
-    assertThatThrownBy(() -> StoredJobChecks.checkAddedViewStart(job, request, List.of(0L)))
+    assertThatThrownBy(() -> StoredJobChecks.checkAddedViewStart(job, request))
         .hasMessageContaining("records of partition 0 in a truncation");
-    assertThatCode(() -> StoredJobChecks.checkAddedViewStart(job, requestWithStart, List.of(0L)))
+    assertThatCode(() -> StoredJobChecks.checkAddedViewStart(job, requestWithStart))
         .doesNotThrowAnyException();
   }
 
@@ -71,7 +71,8 @@ class AddedViewTest {
     JobTopology moved = KafkaAddresses.adoptAddresses(updated, request.plan());
     ObjectMapper mapper = new ObjectMapper();
     JobTopology reloaded =
-        mapper.readValue(mapper.writeValueAsString(moved.withPartitionCount(2)), JobTopology.class);
+        mapper.readValue(
+            mapper.writeValueAsString(moved.withPartitionCount(0, 2)), JobTopology.class);
 
     assertThat(countDeltas(reloaded.selectGroup(0), "yes")).isZero();
     assertThat(countDeltas(reloaded.selectGroup(1), "yes")).isOne();

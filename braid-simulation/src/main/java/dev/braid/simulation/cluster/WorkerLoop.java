@@ -201,8 +201,8 @@ public final class WorkerLoop {
     }
 
     @Override
-    public void handlePartitionCount(int jobId, int partitionCount) {
-      worker.callAgent(agent -> agent.handlePartitionCount(jobId, partitionCount));
+    public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {
+      worker.callAgent(agent -> agent.handlePartitionCount(jobId, topicIndex, partitionCount));
     }
 
     @Override

@@ -31,6 +31,7 @@ final class SimulatedInputPartition implements InputPartition {
   private final SimulatedThread fetchThread;
   private final String taskName;
   private final String topicId;
+  private final int topicIndex;
   private final InputLog log;
   private long reportedStartOffset;
 
@@ -41,7 +42,9 @@ final class SimulatedInputPartition implements InputPartition {
       SimulatedThread fetchThread,
       String taskName,
       String topicId,
+      int topicIndex,
       InputLog log) {
+    this.topicIndex = topicIndex;
     this.topicId = topicId;
     this.context = context;
     this.kafka = kafka;
@@ -98,7 +101,7 @@ final class SimulatedInputPartition implements InputPartition {
             log.getStartOffset(),
             log.getStableOffset(),
             log.getEndOffset(),
-            kafka.getInputLogs().size(),
+            kafka.countPartitions(topicIndex),
             log.getLeaderEpoch(),
             leaderEpoch == RecordBatch.UNKNOWN_LEADER_EPOCH || leaderEpoch >= log.getLeaderEpoch()
                 ? Long.MAX_VALUE

@@ -11,6 +11,7 @@ import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.SourceLayout;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.repair.RepairPlanner;
 import dev.braid.core.repair.TopicSnapshot;
@@ -59,6 +60,7 @@ public final class SimulatedKafka {
   private @Nullable String newInputTopicId;
 
   private @Nullable String newResultTopicId;
+  private SourceLayout inputLayout = new SourceLayout(List.of());
   private int recreationCount;
   private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
@@ -91,7 +93,28 @@ public final class SimulatedKafka {
   }
 
   public void addInputPartition(int startOffset) {
+    addInputPartition(0, startOffset);
+  }
+
+  /** The job must list each added partition before another topic gains one. */
+  public void addInputPartition(int topicIndex, int startOffset) {
     inputLogs.add(new InputLog(startOffset));
+    inputLayout =
+        inputLayout.withPartitionCount(topicIndex, inputLayout.countPartitions(topicIndex) + 1);
+  }
+
+  /** Makes each input partition a topic of its own. Such topics cannot be recreated. */
+  public void splitInputTopic() {
+    inputLayout = SourceLayout.ofPartitionCounts(Collections.nCopies(inputLogs.size(), 1));
+  }
+
+  /** Returns the topic and the partition of each of {@link #getInputLogs}. */
+  public SourceLayout getInputLayout() {
+    return inputLayout;
+  }
+
+  int countPartitions(int topicIndex) {
+    return inputLayout.countPartitions(topicIndex);
   }
 
   /**
@@ -172,6 +195,7 @@ public final class SimulatedKafka {
       @Override
       public InputPartition openInputPartition(JobTopology job, int partition) {
         String taskName = job.getTaskName(TaskId.ofSource(partition));
+        SourceLayout.Location location = job.locateSource(partition);
         SimulatedInputPartition connection =
             new SimulatedInputPartition(
                 context,
@@ -180,7 +204,8 @@ public final class SimulatedKafka {
                 fetchThread,
                 taskName,
                 job.input().topicId(),
-                inputLogs.get(partition));
+                location.topicIndex(),
+                inputLogs.get(inputLayout.findSource(location)));
         connections.put(connection, new ConnectionId(thread, partition));
         return connection;
       }

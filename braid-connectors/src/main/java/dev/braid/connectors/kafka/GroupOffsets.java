@@ -1,0 +1,43 @@
+package dev.braid.connectors.kafka;
+
+import dev.braid.core.job.JobTopology;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** The offsets of a job's consumer groups, by source index. */
+record GroupOffsets(AdminSession session, JobTopology job) {
+  /** See {@link TopicAdministrator#commitGroupOffsets}. */
+  void commitOffsets(int viewGroup, Map<Integer, Long> offsets, boolean areViewsAligned)
+      throws TopicException {
+    Map<TopicPartition, Long> offsetsByPartition = new HashMap<>();
+    (viewGroup > 0 || areViewsAligned ? offsets : limitToAddedViews(offsets))
+        .forEach(
+            (sourceIndex, offset) -> offsetsByPartition.put(getPartition(sourceIndex), offset));
+    session.commitOffsets(formatGroupId(viewGroup), offsetsByPartition);
+  }
+
+  private Map<Integer, Long> limitToAddedViews(Map<Integer, Long> offsets) throws TopicException {
+    Map<Integer, Long> lowestOffsets = new HashMap<>(offsets);
+    for (int viewGroup = 1; viewGroup < job.countGroups(); viewGroup++) {
+      Map<TopicPartition, Long> committed = session.readCommittedOffsets(formatGroupId(viewGroup));
+      var startOffsets = job.getGroup(viewGroup).startOffsets();
+      lowestOffsets.replaceAll(
+          (sourceIndex, offset) ->
+              Math.min(
+                  offset,
+                  committed.getOrDefault(
+                      getPartition(sourceIndex), startOffsets.get(sourceIndex))));
+    }
+    return lowestOffsets;
+  }
+
+  private String formatGroupId(int viewGroup) {
+    return TopicAdministrator.formatGroupId(job) + (viewGroup == 0 ? "" : "." + viewGroup);
+  }
+
+  private TopicPartition getPartition(int sourceIndex) {
+    return new TopicPartition(
+        job.getInputTopicName(sourceIndex), job.locateSource(sourceIndex).partition());
+  }
+}
