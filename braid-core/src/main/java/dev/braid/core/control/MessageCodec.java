@@ -227,6 +227,16 @@ public final class MessageCodec {
     return new Envelope(clusterId, senderAddress, FORMATS.get(typeIndex).decoder().apply(reader));
   }
 
+  /** Reads only the envelope's header, or throws {@link FormatException}. */
+  public static boolean isHeartbeat(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.checkFormatVersion("control message", FORMAT_VERSION);
+    reader.readLong();
+    reader.readString();
+    int typeIndex = reader.readByte();
+    return typeIndex < FORMATS.size() && FORMATS.get(typeIndex).type() == Heartbeat.class;
+  }
+
   /** Writes the fields that a grant repeats, which are all but the health and the lease status. */
   private static void writeHeartbeat(ByteWriter writer, Heartbeat heartbeat) {
     writer.writeVarLong(heartbeat.session());

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.control.MessageCodec;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
@@ -57,11 +58,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One coordinator. It keeps no local state, and any coordinator may write the stored one.
  *
- * <p>All methods and all callbacks of the store run on one thread. Call {@link #step} after any of
+ * <p>All callbacks of the store, and all methods but {@link #receiveMessage}, run on one thread. Call {@link #step} after any of
  * them. An operation's callback runs in a later step, and its failure is an {@link
  * OperationException}.
  */
 public final class Coordinator {
+  /** A round reads all sessions. At 2,000 workers, checkpoint records wait for the next tick. */
+  private static final long RECORD_DELAY_PER_WORKER_NANOS = 75_000;
 
   private final ControlEnvironment environment;
   private final Clock clock;
@@ -78,7 +81,7 @@ public final class Coordinator {
   private final Membership membership;
   private final StateCopier stateCopier;
   private final GrantLog grants = new GrantLog();
-  private final RestoreBudget restoreBudget;
+  private final LeaseGranter granter;
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
@@ -91,7 +94,6 @@ public final class Coordinator {
   private final Planner planner;
   private final OperationQueue operations;
   private final StatusView statusView;
-  private final Map<Integer, Long> refusalEndNanosBySession = new HashMap<>();
   private @Nullable PeerStatus lastStatus;
   private long nextTickNanos;
   private long nextRoundNanos;
@@ -145,7 +147,7 @@ public final class Coordinator {
             peers,
             takeover,
             this::haltProcess);
-    restoreBudget = new RestoreBudget(coordinatorSettings);
+    granter = new LeaseGranter(environment, coordinatorSettings, node.address(), grants);
     detector = new FailureDetector(clock, settings);
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);
@@ -212,8 +214,23 @@ public final class Coordinator {
     return replica.getState();
   }
 
-  /** Handles a worker's or coordinator's message, or throws {@link FormatException}. */
-  public void handleMessage(byte[] bytes) {
+  /**
+   * Takes a worker's or coordinator's message on any one thread, and grants a heartbeat at once if
+   * it may. Returns the rest of the work, to be run on the coordinator's thread in the order of
+   * arrival. Both parts can throw {@link FormatException}.
+   */
+  public Runnable receiveMessage(byte[] bytes) {
+    if (MessageCodec.isHeartbeat(bytes)) {
+      Envelope envelope = MessageCodec.decodeEnvelope(bytes);
+      if (granter.tryGrantLease(envelope)) {
+        long arrivalNanos = clock.getNanos();
+        return () -> handleGrantedHeartbeat((Heartbeat) envelope.message(), arrivalNanos);
+      }
+    }
+    return () -> handleMessage(bytes);
+  }
+
+  private void handleMessage(byte[] bytes) {
     checkForPause();
     Envelope envelope = messenger.decodeMessage(bytes);
     if (envelope == null || isHalted) {
@@ -237,7 +254,7 @@ public final class Coordinator {
     String sender = envelope.senderAddress();
     ControlMessage message = envelope.message();
     if (message instanceof Heartbeat heartbeat) {
-      handleHeartbeat(sender, heartbeat);
+      handleHeartbeat(envelope, heartbeat);
     } else if ((message instanceof PeerStatus || message instanceof StoredChange)
         && !listPeerAddresses().contains(sender)) {
       // The sender is a new peer, or runs on a copy of the store. Only the store can tell.
@@ -316,6 +333,7 @@ public final class Coordinator {
       nextRoundNanos =
           Math.min(nextTickNanos, Math.min(expiryNanos, detector.findNextTimeoutNanos()));
       runRound(isTick);
+      granter.setPermit(createPermit());
     }
     return Math.min(nextRoundNanos, isHalted ? Clock.NEVER : replica.sendDueAttempts());
   }
@@ -515,81 +533,46 @@ public final class Coordinator {
     }
   }
 
-  /** A replacement of which no peer knew may have confirmed a revocation that the copy lacks. */
-  private boolean isCopyOutdated(Heartbeat heartbeat) {
-    return !replica.hasReadStore()
-        && heartbeat.lease().knowsGenerationAbove(membership.getGenerations());
+  /** Handles a heartbeat that {@link #receiveMessage} has not granted. */
+  private void handleHeartbeat(Envelope envelope, Heartbeat heartbeat) {
+    checkReportSequence(heartbeat);
+    boolean isGranted = granter.tryGrantLease(envelope);
+    recordHeartbeat(heartbeat, isGranted, clock.getNanos());
+    if (!isGranted) {
+      messenger.sendMessage(
+          envelope.senderAddress(), new VersionNotice(getClusterState().getVersion()));
+    }
   }
 
-  /** A stop record admits a takeover, of which only the store would tell this process (R12). */
-  private boolean isStoppedWithoutStore() {
-    return !replica.isStoreReachable()
-        && getClusterState().listStopRecords().stream().anyMatch(StopRecord::hasOutcome);
+  private void handleGrantedHeartbeat(Heartbeat heartbeat, long arrivalNanos) {
+    checkForPause();
+    checkReportSequence(heartbeat);
+    recordHeartbeat(heartbeat, /* isGranted= */ true, arrivalNanos);
   }
 
-  /** Grants from memory, so a slow or unreachable store costs no lease. */
-  private void handleHeartbeat(String sender, Heartbeat heartbeat) {
-    ClusterState state = getClusterState();
-    int sessionId = heartbeat.session();
-    detector.recordHeartbeat(sessionId, heartbeat.health().isStarved());
-    planner.recordHealth(heartbeat, state);
-    boolean isRefused =
-        !isGranting()
-            || !state.isSessionActive(sessionId)
-            || isCopyOutdated(heartbeat)
-            || isStoppedWithoutStore()
-            || updatePartitionRefusal(heartbeat);
-    detector.recordLeaseStatus(sessionId, !isRefused, heartbeat.lease().wasValid());
-    if (isRefused) {
-      messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
-      return;
+  /** Messages are handled in order, so a report that the heartbeat names and this lacks is lost. */
+  private void checkReportSequence(Heartbeat heartbeat) {
+    long receivedSequence = reports.getReceivedSequence(heartbeat.session());
+    if (receivedSequence < heartbeat.reportSequence()) {
+      granter.recordReportLoss(heartbeat.session(), receivedSequence);
     }
+  }
 
-    grants.recordGrant(sessionId, clock.getNanos());
-    if (heartbeat.lease().knowsGeneration(membership.getSlot(), membership.getGeneration())) {
-      grants.recordInformedSession(sessionId, clock.getNanos());
-    }
-    messenger.sendMessage(
-        sender,
-        new Grant(
-            heartbeat,
+  private void recordHeartbeat(Heartbeat heartbeat, boolean isGranted, long arrivalNanos) {
+    detector.recordHeartbeat(heartbeat.session(), heartbeat.health().isStarved(), arrivalNanos);
+    planner.recordHealth(heartbeat, getClusterState());
+    detector.recordLeaseStatus(heartbeat.session(), isGranted, heartbeat.lease().wasValid());
+  }
+
+  private LeaseGranter.@Nullable Permit createPermit() {
+    return isGranting()
+        ? new LeaseGranter.Permit(
+            pauses.getLastCheckTime(),
             membership.getSlot(),
-            clock.getWallMillis(),
             membership.getGenerations(),
-            state.getVersion(),
-            reports.getReceivedSequence(sessionId),
-            restoreBudget.updateShare(sessionId, heartbeat.pendingRestoreBytes())));
-  }
-
-  /**
-   * Returns whether a current or recent partition forbids a grant. When a partition heals, Kafka
-   * can answer the worker before a read of the store tells this process of a takeover.
-   */
-  private boolean updatePartitionRefusal(Heartbeat heartbeat) {
-    long nowNanos = clock.getNanos();
-    if (isPartitionedWithWorker(heartbeat.health())) {
-      refusalEndNanosBySession.put(
-          heartbeat.session(), nowNanos + environment.settings().getStoreReconnectTimeoutNanos());
-    } else if (replica.isStoreReachable()) {
-      refusalEndNanosBySession.clear();
-    }
-    return nowNanos < refusalEndNanosBySession.getOrDefault(heartbeat.session(), Long.MIN_VALUE);
-  }
-
-  /**
-   * Returns whether this process misses the store while a worker misses every Kafka cluster. The
-   * two are then probably in a network partition, beyond which a takeover may have replaced them
-   * (R12).
-   */
-  private boolean isPartitionedWithWorker(WorkerHealth health) {
-    if (replica.isStoreReachable() || health.silentServices().isEmpty()) {
-      return false;
-    }
-    List<ExternalService> kafkaClusters =
-        getClusterState().listRunningJobs().stream()
-            .flatMap(job -> ExternalService.listKafkaClusters(job.getTopology().plan()).stream())
-            .toList();
-    return !kafkaClusters.isEmpty() && kafkaClusters.stream().allMatch(health::isCutOffFrom);
+            replica.hasReadStore(),
+            replica.computeReachableUntilNanos())
+        : null;
   }
 
   private void handleRelayedStatus(String workerAddress, RelayedStatus relayed) {
@@ -631,6 +614,9 @@ public final class Coordinator {
     if (state.isSessionActive(message.session())) {
       if (reports.recordReports(message, state)) {
         requestRound();
+      } else if (message.reports().stream().anyMatch(TaskReport::hasCheckpointRecord)) {
+        long delayNanos = state.getSessions().size() * RECORD_DELAY_PER_WORKER_NANOS;
+        nextRoundNanos = Math.min(nextRoundNanos, clock.getNanos() + delayNanos);
       }
       message.reports().forEach(shutdown::recordReport);
       recoveries.updatePhases(state);
@@ -749,6 +735,7 @@ public final class Coordinator {
       pauseGuard.recordPause(pauseNanos);
       requestRound();
     }
+    granter.setPermit(createPermit());
   }
 
   private <T> void addOperation(Operation<T> operation, Callback<T> callback) {
@@ -763,6 +750,7 @@ public final class Coordinator {
   private void haltProcess(String message) {
     if (!isHalted) {
       isHalted = true;
+      granter.setPermit(null);
       onFatalError.accept(message);
     }
   }
@@ -776,6 +764,7 @@ public final class Coordinator {
         grants.recordNewSessions(previous, current, clock.getNanos());
       }
       membership.handleState(current);
+      granter.handleState(current, createPermit());
       recoveries.handleStateChange(previous, current, change);
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);
@@ -783,7 +772,6 @@ public final class Coordinator {
       takeover.handleChange(change);
       grants.handleState(current);
       deletionChecks.handleState(current);
-      restoreBudget.handleState(current);
       peers.handleState(current);
       detector.handleStateChange(previous, current, change);
       fenceNotifier.handleStateChange(current, change);
@@ -800,6 +788,7 @@ public final class Coordinator {
 
     @Override
     public void handleRequestEnd() {
+      granter.setPermit(createPermit());
       requestRound();
     }
 

@@ -49,6 +49,7 @@ final class FailureDetector {
     final SuspicionTimeout timeout;
     long firstHeartbeatNanos = Clock.NEVER;
     long lastHeartbeatNanos = NO_HEARTBEAT;
+    long lastArrivalNanos;
     long stalledNanosAtHeartbeat;
     long peerContactNanos = NO_HEARTBEAT;
     boolean isDisconnected;
@@ -131,11 +132,13 @@ final class FailureDetector {
     sessions.values().forEach(liveness -> liveness.isDisconnected = false);
   }
 
-  void recordHeartbeat(int sessionId, boolean isStarved) {
+  /** The time since {@code arrivalNanos} is no part of a gap, and no part of a silence. */
+  void recordHeartbeat(int sessionId, boolean isStarved, long arrivalNanos) {
     long now = recordContact();
     Liveness liveness = sessions.get(sessionId);
     if (liveness != null) {
-      recordGap(liveness, now);
+      recordGap(liveness, arrivalNanos);
+      liveness.lastArrivalNanos = arrivalNanos;
       liveness.timeout.recordHeartbeat(isStarved, now);
       liveness.stalledNanosAtHeartbeat = stalledNanos;
       liveness.firstHeartbeatNanos = Math.min(liveness.firstHeartbeatNanos, now);
@@ -351,10 +354,11 @@ final class FailureDetector {
         + (stalledNanos - liveness.stalledNanosAtHeartbeat);
   }
 
-  private void recordGap(Liveness liveness, long now) {
+  private void recordGap(Liveness liveness, long arrivalNanos) {
     if (isObserved(liveness)) {
-      gaps.recordGap(now - liveness.lastHeartbeatNanos);
-      liveness.timeout.recordGap(now - liveness.lastHeartbeatNanos, now);
+      long gapNanos = arrivalNanos - liveness.lastArrivalNanos;
+      gaps.recordGap(gapNanos);
+      liveness.timeout.recordGap(gapNanos, clock.getNanos());
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** When this coordinator last granted each session, and so when it may confirm a revocation. */
+/** When this coordinator last granted each session, and so when it may confirm a revocation. It is thread-safe. */
 final class GrantLog {
   private final Map<Integer, Long> lastGrantNanos = new HashMap<>();
 
@@ -17,22 +17,22 @@ final class GrantLog {
 
   private List<WorkerSession> revokedSessions = List.of();
 
-  void handleState(ClusterState state) {
+  synchronized void handleState(ClusterState state) {
     lastGrantNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
     informedNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
     revokedSessions = state.getSessions().stream().filter(WorkerSession::isRevoked).toList();
   }
 
-  void recordGrant(int sessionId, long now) {
+  synchronized void recordGrant(int sessionId, long now) {
     lastGrantNanos.put(sessionId, now);
   }
 
   /** Records that a worker knows this process's generation, so it counts no earlier one. */
-  void recordInformedSession(int sessionId, long now) {
+  synchronized void recordInformedSession(int sessionId, long now) {
     informedNanos.putIfAbsent(sessionId, now);
   }
 
-  boolean isInformed(int sessionId) {
+  synchronized boolean isInformed(int sessionId) {
     return informedNanos.containsKey(sessionId);
   }
 
@@ -40,7 +40,7 @@ final class GrantLog {
    * Records the sessions that were stored after this process's registration. A predecessor cannot
    * learn of them without learning that it was replaced.
    */
-  void recordNewSessions(ClusterState previous, ClusterState current, long now) {
+  synchronized void recordNewSessions(ClusterState previous, ClusterState current, long now) {
     IntStream.rangeClosed(
             previous.getHeader().lastSessionId() + 1, current.getHeader().lastSessionId())
         .forEach(sessionId -> recordInformedSession(sessionId, now));
@@ -51,7 +51,7 @@ final class GrantLog {
    *
    * @param admissionNanos the last moment at which a predecessor may have granted
    */
-  List<Integer> listConfirmedSessions(long admissionNanos, long now) {
+  synchronized List<Integer> listConfirmedSessions(long admissionNanos, long now) {
     return revokedSessions.stream()
         .filter(session -> computeExpiryNanos(session, admissionNanos) <= now)
         .map(WorkerSession::id)
@@ -59,7 +59,7 @@ final class GrantLog {
   }
 
   /** Returns the next time at which {@link #listConfirmedSessions} gains a session. */
-  long findNextExpiryNanos(long admissionNanos, long now) {
+  synchronized long findNextExpiryNanos(long admissionNanos, long now) {
     return revokedSessions.stream()
         .mapToLong(session -> computeExpiryNanos(session, admissionNanos))
         .filter(expiryNanos -> expiryNanos > now)

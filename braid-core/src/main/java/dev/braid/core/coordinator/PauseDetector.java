@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.lease.SendTime;
 import dev.braid.base.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 
@@ -7,24 +8,29 @@ import java.util.concurrent.TimeUnit;
 final class PauseDetector {
   private final Clock clock;
   private final long thresholdNanos;
-  private long lastNanos;
-  private long lastWallMillis;
+  private SendTime lastCheckTime;
 
   PauseDetector(Clock clock, long thresholdNanos) {
     this.clock = clock;
     this.thresholdNanos = thresholdNanos;
-    lastNanos = clock.getNanos();
-    lastWallMillis = clock.getWallMillis();
+    lastCheckTime = SendTime.readClock(clock);
+  }
+
+  static long measureGapNanos(SendTime start, SendTime end) {
+    return Math.max(
+        end.nanos() - start.nanos(),
+        TimeUnit.MILLISECONDS.toNanos(end.wallMillis() - start.wallMillis()));
+  }
+
+  SendTime getLastCheckTime() {
+    return lastCheckTime;
   }
 
   /** Returns the time since the previous call if that exceeds the threshold, and otherwise 0. */
   long measurePauseNanos() {
-    long nanos = clock.getNanos();
-    long wallMillis = clock.getWallMillis();
-    long gapNanos =
-        Math.max(nanos - lastNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - lastWallMillis));
-    lastNanos = nanos;
-    lastWallMillis = wallMillis;
+    SendTime previous = lastCheckTime;
+    lastCheckTime = SendTime.readClock(clock);
+    long gapNanos = measureGapNanos(previous, lastCheckTime);
     return gapNanos > thresholdNanos ? gapNanos : 0;
   }
 }

@@ -71,21 +71,19 @@ final class ReportTable {
     return receivedSequences.getOrDefault(sessionId, 0L);
   }
 
-  /** Records an active session's reports, and returns whether one may need a state change. */
+  /** Records an active session's reports, and returns whether one ends an epoch. */
   boolean recordReports(TaskReports message, ClusterState state) {
     if (message.afterSequence() <= getReceivedSequence(message.session())) {
       receivedSequences.merge(message.session(), message.lastSequence(), Math::max);
     }
     boolean hasEndReport = false;
-    boolean hasCheckpointRecord = false;
     for (TaskReport report : message.reports()) {
       if (!isJobRemoved(report.jobId(), state)) {
         recordReport(report, message.session(), message.lastSequence());
         hasEndReport |= isEndReport(report);
-        hasCheckpointRecord |= !report.checkpoints().equals(CheckpointRecord.NONE);
       }
     }
-    return hasEndReport || hasCheckpointRecord;
+    return hasEndReport;
   }
 
   /** Returns one message for each of {@code sessions}, with the reports that a peer lacks. */
@@ -234,7 +232,7 @@ final class ReportTable {
     } else {
       handoverKeys.remove(key);
     }
-    if (!report.checkpoints().equals(CheckpointRecord.NONE)) {
+    if (report.hasCheckpointRecord()) {
       checkpointRecordKeys.add(key);
     } else {
       checkpointRecordKeys.remove(key);

@@ -111,10 +111,19 @@ final class StateReplica {
 
   /** Returns whether the last read has succeeded and no request is overdue. */
   boolean isStoreReachable() {
+    return clock.getNanos() < computeReachableUntilNanos();
+  }
+
+  /** Returns from when the store counts as unreachable, unless a request starts or ends before. */
+  long computeReachableUntilNanos() {
     long lastEndedRead = readStartNanos == Clock.NEVER ? startedRead : startedRead - 1;
     long oldestStartNanos = Math.min(readStartNanos, writeStartNanos);
-    return hasRead(Math.max(1, lastEndedRead))
-        && clock.getNanos() - oldestStartNanos < settings.getStorePollIntervalNanos();
+    if (!hasRead(Math.max(1, lastEndedRead))) {
+      return Long.MIN_VALUE;
+    }
+    return oldestStartNanos == Clock.NEVER
+        ? Clock.NEVER
+        : oldestStartNanos + settings.getStorePollIntervalNanos();
   }
 
   boolean canWrite() {

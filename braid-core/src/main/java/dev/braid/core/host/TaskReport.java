@@ -55,4 +55,8 @@ public record TaskReport(
   public boolean needsRepair() {
     return state == TaskState.FAILED || !resultLosses.isEmpty();
   }
+
+  public boolean hasCheckpointRecord() {
+    return !checkpoints.equals(CheckpointRecord.NONE);
+  }
 }

@@ -116,6 +116,9 @@ class RandomFaultTest {
     long durationMillis = random.nextInt(6000);
     Consumer<Runnable> undoLater =
         undo -> cluster.scheduler.scheduleEvent(TestScheduler.toNanos(durationMillis), undo);
+    if (random.nextInt(3) == 0) {
+      process.stallMainThread(random.nextInt(1500));
+    }
     switch (random.nextInt(11)) {
       case 0 -> {
         cluster.killProcess(worker);

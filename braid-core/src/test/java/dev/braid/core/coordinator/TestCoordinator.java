@@ -33,7 +33,12 @@ final class TestCoordinator extends TestProcess {
 
   @Override
   void handleMessage(byte[] message) {
-    coordinator.handleMessage(message);
+    receiveMessage(message).run();
+  }
+
+  @Override
+  Runnable receiveMessage(byte[] message) {
+    return coordinator.receiveMessage(message);
   }
 
   @Override

@@ -81,6 +81,6 @@ final class TestNetwork {
 
   private static void deliverMessage(TestProcess receiver, byte[] message, long delayNanos) {
     receiver.receivedBytes += message.length;
-    receiver.submitAction(delayNanos, () -> receiver.handleMessage(message));
+    receiver.submitMessage(delayNanos, message);
   }
 }

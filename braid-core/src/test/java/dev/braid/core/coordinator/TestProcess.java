@@ -21,6 +21,7 @@ abstract class TestProcess implements Clock {
   private final double clockRate;
   private final Deque<Runnable> backlog = new ArrayDeque<>();
   private long pauseEndNanos;
+  private long stallEndNanos;
   private long wakeNanos = Clock.NEVER;
 
   TestProcess(TestCluster cluster, NodeInfo node) {
@@ -33,6 +34,11 @@ abstract class TestProcess implements Clock {
   }
 
   abstract void handleMessage(byte[] message);
+
+  /** Does the network thread's part, and returns that of the main thread. */
+  Runnable receiveMessage(byte[] message) {
+    return () -> handleMessage(message);
+  }
 
   abstract long step();
 
@@ -59,6 +65,24 @@ abstract class TestProcess implements Clock {
     submitAction(TestScheduler.toNanos(millis), () -> {});
   }
 
+  /** Blocks the main thread, as a long step does. The network thread continues. */
+  void stallMainThread(long millis) {
+    stallEndNanos = scheduler.getNanos() + TestScheduler.toNanos(millis);
+    submitAction(TestScheduler.toNanos(millis), () -> {});
+  }
+
+  void submitMessage(long delayNanos, byte[] message) {
+    scheduler.scheduleEvent(
+        delayNanos,
+        () -> {
+          if (isAlive) {
+            boolean isPaused = scheduler.getNanos() < pauseEndNanos;
+            backlog.add(isPaused ? () -> handleMessage(message) : receiveMessage(message));
+            runBacklog();
+          }
+        });
+  }
+
   /** Runs {@code action} on this process's thread after the delay, and after any pause. */
   void submitAction(long delayNanos, Runnable action) {
     scheduler.scheduleEvent(
@@ -72,7 +96,7 @@ abstract class TestProcess implements Clock {
   }
 
   private void runBacklog() {
-    while (isAlive && scheduler.getNanos() >= pauseEndNanos && !backlog.isEmpty()) {
+    while (isAlive && scheduler.getNanos() >= Math.max(pauseEndNanos, stallEndNanos) && !backlog.isEmpty()) {
       backlog.remove().run();
       long deadlineNanos = step();
       if (deadlineNanos < wakeNanos) {

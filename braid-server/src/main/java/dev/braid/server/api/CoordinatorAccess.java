@@ -13,8 +13,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * Calls a coordinator on its loop. Results complete on {@code executor}, because that loop grants
- * leases and must not format replies.
+ * Calls a coordinator on its loop. Results complete on {@code executor}, because that loop plans
+ * recoveries and must not format replies.
  */
 public record CoordinatorAccess(
     Coordinator coordinator, EventLoop loop, Executor executor, SerialQueries queries) {

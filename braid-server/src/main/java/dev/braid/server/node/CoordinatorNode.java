@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.base.bytes.FormatException;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
@@ -30,10 +31,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** Runs a {@link Coordinator} and its connections on one loop, and HTTP on another. */
+/**
+ * Runs a {@link Coordinator} on three loops. The network loop serves its connections and grants
+ * leases, the control loop plans and answers queries, and the third serves HTTP.
+ */
 public final class CoordinatorNode {
   private static final int SUBMISSION_THREAD_COUNT = 4;
   private static final int STOP_CHECK_THREAD_COUNT = 4;
+
+  /** A step judges silences, so it follows the heartbeats that the previous one has delayed. */
+  private static final Duration INBOX_PHASE_LIMIT = Duration.ofMillis(150);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -51,8 +58,9 @@ public final class CoordinatorNode {
       NodeRuntime runtime, List<String> coordinatorAddresses, CoordinatorSettings settings)
       throws IOException {
     this.runtime = runtime;
-    loop = runtime.networkLoop;
-    transport = runtime.createTransport("control", loop, new ControlConnections());
+    loop = runtime.startLoop("control");
+    loop.setInboxPhaseLimit(INBOX_PHASE_LIMIT);
+    transport = runtime.createTransport("control", runtime.networkLoop, new ControlConnections());
     coordinator =
         new Coordinator(
             CoreWiring.createControlEnvironment(transport),
@@ -173,7 +181,13 @@ public final class CoordinatorNode {
   }
 
   private boolean offerMessage(byte[] message) {
-    return CoreWiring.offerMessage(loop, message, coordinator::handleMessage);
+    try {
+      Runnable handler = coordinator.receiveMessage(message);
+      return CoreWiring.offerMessage(loop, message, unused -> handler.run());
+    } catch (FormatException malformed) {
+      CoreWiring.logMalformedMessage(message, malformed);
+      return true;
+    }
   }
 
   private long stepCoordinator() {

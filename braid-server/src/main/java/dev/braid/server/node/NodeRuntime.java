@@ -60,7 +60,7 @@ final class NodeRuntime {
   final FunctionDirectory functions;
   final ObjectStorePool objectStore;
 
-  /** Owns both listeners: a worker's loop for task traffic, or a coordinator's control loop. */
+  /** Owns both listeners: a worker's loop for task traffic, or a coordinator's for leases. */
   final EventLoop networkLoop;
 
   final SocketAcceptor nodeAcceptor;

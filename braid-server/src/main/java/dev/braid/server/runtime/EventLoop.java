@@ -1,5 +1,6 @@
 package dev.braid.server.runtime;
 
+import java.time.Duration;
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
 import io.netty.channel.ManualIoEventLoop;
@@ -57,6 +58,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private volatile ByteBudget priorityBudget = new ByteBudget(INBOX_LIMIT_BYTES);
   private StateMachine stateMachine = () -> Clock.NEVER;
   private volatile boolean isClosed;
+  private volatile long inboxPhaseNanos = PHASE_LIMIT_NANOS;
 
   /** When the loop last stopped waiting for work, or {@link Clock#NEVER} while it waits. */
   private volatile long busySinceNanos = Clock.NEVER;
@@ -114,6 +116,11 @@ public final class EventLoop implements Executor, AutoCloseable {
         ioLoop.wakeup();
       }
     }
+  }
+
+  /** Lets a busy inbox delay each step by up to {@code limit}. */
+  public void setInboxPhaseLimit(Duration limit) {
+    inboxPhaseNanos = limit.toNanos();
   }
 
   /** Makes the messages that are offered from now on count toward {@code pool}. */
@@ -213,7 +220,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       }
       long socketNanos =
           hasBacklog ? Math.min(clock.getNanos() - nowNanos, MAX_BACKLOG_PHASE_NANOS) : 0;
-      long phaseNanos = Math.max(PHASE_LIMIT_NANOS, socketNanos);
+      long phaseNanos = Math.max(inboxPhaseNanos, socketNanos);
       boolean hasRunEntries = runInbox(inbox, phaseNanos);
       hasRunEntries |= runInbox(priorityInbox, phaseNanos);
       if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {

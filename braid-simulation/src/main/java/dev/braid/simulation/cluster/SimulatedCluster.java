@@ -272,7 +272,7 @@ public final class SimulatedCluster {
             SimulatedNetwork.Traffic.CONTROL,
             message,
             MessageDescriptions::describeControlMessage,
-            () -> coordinator.callCoordinator(target -> target.handleMessage(message)));
+            () -> coordinator.callCoordinator(target -> target.receiveMessage(message).run()));
   }
 
   private CoordinatorProcess resolveCoordinator(String address) {

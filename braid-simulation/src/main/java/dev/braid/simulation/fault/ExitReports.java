@@ -25,7 +25,7 @@ public final class ExitReports {
               context
                   .random()
                   .chooseElement(cluster.listCoordinators())
-                  .callCoordinator(coordinator -> coordinator.handleMessage(report));
+                  .callCoordinator(coordinator -> coordinator.receiveMessage(report).run());
             };
         context.scheduler().schedule(delayNanos, deliverReport);
       }

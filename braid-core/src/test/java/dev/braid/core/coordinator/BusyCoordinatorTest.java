@@ -1,0 +1,56 @@
+package dev.braid.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.core.control.ControlSettings;
+import org.junit.jupiter.api.Test;
+
+/** The coordinators' control threads are busy with long steps. Times are simulated. */
+class BusyCoordinatorTest {
+  private final TestCluster cluster = TestCluster.startWithJob(3, 4);
+
+  @Test
+  void longStepsLapseNoLeaseAndLengthenNoSuspicionTimeout() {
+    for (int step = 0; step < 20; step++) {
+      stallCoordinators(950);
+      cluster.assertHoldsFor(960, this::hasAllLeases);
+    }
+
+    assertThat(cluster.listEpochs()).containsOnly(1);
+    assertThat(cluster.getCoordinator().collectHeartbeatStatistics().timeoutNanos())
+        .containsOnly(ControlSettings.DEFAULT.getMinSuspicionTimeoutNanos());
+  }
+
+  /** Only the control thread reads the store, and so learns of a takeover (R12). */
+  @Test
+  void controlThreadsThatHangEndTheGrants() {
+    stallCoordinators(5000);
+
+    cluster.runFor(2000);
+
+    cluster.assertHoldsFor(2900, () -> cluster.countPublishingTasks() == 0);
+    cluster.awaitRunningJob(1000);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  @Test
+  void workerThatIsKilledDuringALongStepIsFencedOneLeaseAfterItsLastGrant() {
+    stallCoordinators(900);
+    cluster.runFor(600);
+
+    cluster.killProcess(cluster.workers.get(1));
+    cluster.runFor(50);
+
+    assertThat(50 + cluster.awaitRunningJob(2000)).isBetween(750L, 1000L);
+  }
+
+  private void stallCoordinators(long millis) {
+    cluster.coordinators.forEach(process -> process.submitAction(0, () -> {}));
+    cluster.runFor(0);
+    cluster.coordinators.forEach(process -> process.stallMainThread(millis));
+  }
+
+  private boolean hasAllLeases() {
+    return cluster.workers.stream().allMatch(worker -> worker.agent.isReady());
+  }
+}
