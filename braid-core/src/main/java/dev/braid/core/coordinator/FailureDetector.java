@@ -134,7 +134,7 @@ final class FailureDetector {
 
   /** The time since {@code arrivalNanos} is no part of a gap, and no part of a silence. */
   void recordHeartbeat(int sessionId, boolean isStarved, long arrivalNanos) {
-    long now = recordContact();
+    long now = recordContact(arrivalNanos);
     Liveness liveness = sessions.get(sessionId);
     if (liveness != null) {
       recordGap(liveness, arrivalNanos);
@@ -161,7 +161,7 @@ final class FailureDetector {
 
   /** Suspects the session that {@code registration} would succeed, until its next heartbeat. */
   void recordJoinRequest(WorkerRegistration registration) {
-    long now = recordContact();
+    long now = recordContact(clock.getNanos());
     Liveness revoked = revokedByNodeId.get(registration.node().id());
     if (revoked != null && !revoked.isSuperseded) {
       revoked.isSuperseded = true;
@@ -276,6 +276,11 @@ final class FailureDetector {
         && !isUnreachable(liveness, now);
   }
 
+  boolean hasHadLease(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null && liveness.hasHadLease;
+  }
+
   /** Records that a session which this coordinator does not hear is healthy at a peer. */
   void recordPeerContact(int sessionId) {
     Liveness liveness = sessions.get(sessionId);
@@ -375,8 +380,8 @@ final class FailureDetector {
     return now - lastContactNanos > settings.leaseNanos();
   }
 
-  private long recordContact() {
-    if (isIsolated(clock.getNanos())) {
+  private long recordContact(long arrivalNanos) {
+    if (isIsolated(arrivalNanos)) {
       restartObservation();
     }
     lastContactNanos = clock.getNanos();

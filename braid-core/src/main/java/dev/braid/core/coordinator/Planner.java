@@ -81,7 +81,7 @@ final class Planner {
     checkpointRecords.handleStateChange(previous, change);
     cleaner.handleStateChange(previous, current);
     sessions.handleStateChange(previous, current, change);
-    tasks.handleStateChange(previous, current);
+    tasks.handleStateChange(previous, current, change);
     loads.handleStateChange(current, change);
     moves.handleStateChange(previous, current, change);
   }

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.placement.StateChange;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
@@ -31,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class TaskPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskPlanner.class);
 
-  /** Bounds the time for which planning keeps the thread from granting. */
+  /** Bounds the time for which planning delays the next round. */
   private static final int MAX_TASKS_PER_CHANGE = 2048;
 
   private final Clock clock;
@@ -41,6 +42,8 @@ final class TaskPlanner {
   private final ReportTable reports;
   private final LoadTable loads;
   private final Set<ControlMessage.PartitionCount> partitionCounts = new LinkedHashSet<>();
+  private final StartPacer starts;
+  private long recoveredVersion = -1;
   private long lastJoinNanos;
 
   TaskPlanner(
@@ -56,9 +59,11 @@ final class TaskPlanner {
     this.health = health;
     this.reports = reports;
     this.loads = loads;
+    starts = new StartPacer(clock, settings, detector);
   }
 
-  void handleStateChange(ClusterState previous, ClusterState current) {
+  void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
+    starts.handleStateChange(previous, current, change);
     if (current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()) {
       lastJoinNanos = clock.getNanos();
     }
@@ -147,8 +152,9 @@ final class TaskPlanner {
         || state.getJobs().stream().noneMatch(JobState::needsPlacement)) {
       return;
     }
+    int startLimit = starts.computeStartLimit(state);
     List<WorkerSession> candidates = health.selectRecoveryTargets(listCandidates(state), state);
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty() || (startLimit == 0 && !hasTaskToRecover(draft))) {
       return;
     }
     TaskPlacer placer = new TaskPlacer(state, candidates, loads);
@@ -164,9 +170,31 @@ final class TaskPlanner {
     if (isColdStart) {
       candidates.forEach(draft::settleSession);
     }
+    int[] startCount = {0};
     placer
-        .placeTasks(task -> !task.isAssigned() && !isDeferred.test(task), MAX_TASKS_PER_CHANGE)
+        .placeTasks(
+            task ->
+                !task.isAssigned()
+                    && !isDeferred.test(task)
+                    && (task.epoch() > 0 || startCount[0]++ < startLimit),
+            MAX_TASKS_PER_CHANGE)
         .forEach(draft::putTask);
+  }
+
+  /** Reads all placements, but not again for a state that has none to recover. */
+  private boolean hasTaskToRecover(StateDraft draft) {
+    ClusterState state = draft.getState();
+    if (draft.isEmpty() && state.getVersion() == recoveredVersion) {
+      return false;
+    }
+    boolean hasTask = state.getJobs().stream()
+        .filter(JobState::needsPlacement)
+        .flatMap(job -> job.listPlacements().stream())
+        .anyMatch(task -> !task.isAssigned() && task.epoch() > 0);
+    if (draft.isEmpty() && !hasTask) {
+ recoveredVersion = state.getVersion();
+}
+    return hasTask;
   }
 
   /** Returns the sessions that may get tasks. */

@@ -1,5 +1,6 @@
 package dev.braid.core.worker;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.EarlySuccessor;
@@ -55,6 +56,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
+  private static final int WORKERS_PER_BROADCAST_INTERVAL = 1000;
 
   private final ControlEnvironment environment;
   private final StoreResources storeResources;
@@ -76,6 +78,7 @@ public final class WorkerAgent {
   private long sentReportSequence;
   private long nextHeartbeatNanos;
   private long nextStateRequestNanos;
+  private long behindSinceNanos = Clock.NEVER;
 
   private record Session(int id, MajorityLease lease, SessionTasks tasks) {}
 
@@ -291,7 +294,19 @@ public final class WorkerAgent {
     if (grant.stateVersion() < state.getVersion()) {
       messenger.sendMessage(sender, new VersionNotice(state.getVersion()));
     }
-    maybeRequestState(sender, grant.stateVersion());
+    if (grant.stateVersion() > state.getVersion()) {
+      long now = environment.clock().getNanos();
+      behindSinceNanos = Math.min(behindSinceNanos, now);
+      if (now - behindSinceNanos >= computeBroadcastNanos()) {
+        maybeRequestState(sender, grant.stateVersion());
+      }
+    }
+  }
+
+  /** Returns by how much a grant can overtake the change that it names: 300 ms at 2,000 workers. */
+  private long computeBroadcastNanos() {
+    return environment.settings().heartbeatIntervalNanos()
+        * Math.round((float) state.getHeader().expectedWorkerCount() / WORKERS_PER_BROADCAST_INTERVAL);
   }
 
   private void handleFenceNotice(SessionEnded ended) {
@@ -336,6 +351,7 @@ public final class WorkerAgent {
     messenger.setClusterId(state.getClusterId());
     hasNewAssignments = true;
     nextStateRequestNanos = 0;
+    behindSinceNanos = Clock.NEVER;
     if (!change.coordinators().isEmpty()) {
       coordinatorAddresses.retainAll(configuredAddresses);
       state.listCoordinatorNodes().forEach(node -> coordinatorAddresses.add(node.address()));

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.control.ControlSettings;
@@ -42,6 +43,22 @@ class BusyCoordinatorTest {
     cluster.runFor(50);
 
     assertThat(50 + cluster.awaitRunningJob(2000)).isBetween(750L, 1000L);
+  }
+
+  @Test
+  void jobThatStartsWhileMostLeasesHaveLapsedIsSpreadOverAllWorkers() {
+    TestCluster large = new TestCluster(1, 3, 12, 12);
+    large.awaitWorkers();
+    List<TestWorker> lapsed = large.workers.subList(2, 12);
+    Runnable heal = large.network.cutLinks((sender, receiver) -> lapsed.contains(receiver));
+    large.runFor(2500);
+
+    large.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 8, 12));
+    large.runFor(1000);
+    heal.run();
+
+    large.awaitRunningJob(2000);
+    assertThat(large.countTasksPerWorker()).allMatch(taskCount -> taskCount >= 2);
   }
 
   private void stallCoordinators(long millis) {
