@@ -1,12 +1,10 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.core.control.MessageCodec;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.ExitRequest;
-import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
 import dev.braid.core.control.ControlMessage.JoinRequest;
 import dev.braid.core.control.ControlMessage.PartitionCount;
@@ -23,10 +21,9 @@ import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
+import dev.braid.core.control.MessageCodec;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.StopOutcome;
-import dev.braid.core.health.ExternalService;
-import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
@@ -40,16 +37,13 @@ import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
-import dev.braid.core.placement.StopRecord;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.placement.TopicRetention;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.state.object.ObjectStore;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -58,9 +52,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One coordinator. It keeps no local state, and any coordinator may write the stored one.
  *
- * <p>All callbacks of the store, and all methods but {@link #receiveMessage}, run on one thread. Call {@link #step} after any of
- * them. An operation's callback runs in a later step, and its failure is an {@link
- * OperationException}.
+ * <p>All callbacks of the store, and all methods but {@link #receiveMessage}, run on one thread.
+ * Call {@link #step} after any of them. An operation's callback runs in a later step, and its
+ * failure is an {@link OperationException}.
  */
 public final class Coordinator {
   /** A round reads all sessions. At 2,000 workers, checkpoint records wait for the next tick. */

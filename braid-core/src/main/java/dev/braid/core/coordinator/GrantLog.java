@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** When this coordinator last granted each session, and so when it may confirm a revocation. It is thread-safe. */
+/**
+ * When this coordinator last granted each session, and so when it may confirm a revocation. It is
+ * thread-safe.
+ */
 final class GrantLog {
   private final Map<Integer, Long> lastGrantNanos = new HashMap<>();
 

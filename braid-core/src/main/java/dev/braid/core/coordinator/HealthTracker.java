@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -25,13 +26,14 @@ final class HealthTracker {
 
   private final Clock clock;
   private final ServiceReachability services = new ServiceReachability();
-  private final ImpairmentTracker impairments = new ImpairmentTracker();
+  private final ImpairmentTracker impairments;
   private final Map<Integer, SessionHealth> sessions = new LinkedHashMap<>();
   private final Map<Integer, SessionHealth> recentSessions = new LinkedHashMap<>();
   private HealthVerdict verdict = new HealthVerdict();
 
-  HealthTracker(Clock clock) {
+  HealthTracker(Clock clock, BooleanSupplier hasHeadroom) {
     this.clock = clock;
+    impairments = new ImpairmentTracker(hasHeadroom);
   }
 
   void recordHeartbeat(ControlMessage.Heartbeat heartbeat, ClusterState state) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,8 @@ final class ImpairmentTracker {
 
   private final Map<Integer, Long> outlierSinceNanos = new TreeMap<>();
   private final Map<Integer, Relief> reliefs = new TreeMap<>();
+  private final ReliefBudget budget = new ReliefBudget();
+  private final BooleanSupplier hasHeadroom;
 
   /** It doubles for the whole cluster, because a task that makes its worker slow moves on. */
   private long exclusionNanos = MIN_EXCLUSION_NANOS;
@@ -65,6 +68,10 @@ final class ImpairmentTracker {
     }
   }
 
+  ImpairmentTracker(BooleanSupplier hasHeadroom) {
+    this.hasHeadroom = hasHeadroom;
+  }
+
   boolean isRelieved(int sessionId) {
     return reliefs.containsKey(sessionId);
   }
@@ -91,6 +98,8 @@ final class ImpairmentTracker {
                   nowNanos - outlierSinceNanos.getOrDefault(entry.getKey(), nowNanos)
                       >= entry.getValue().confirmationNanos())
           .findFirst()
+          .filter(
+              entry -> budget.permitsRelief(sessions.size(), hasHeadroom.getAsBoolean(), nowNanos))
           .ifPresent(
               entry ->
                   startRelief(
@@ -124,6 +133,7 @@ final class ImpairmentTracker {
     Relief relief = new Relief();
     relief.lastOutlierNanos = nowNanos;
     reliefs.put(session.id(), relief);
+    budget.recordRelief(session.id(), nowNanos);
   }
 
   /** Returns whether a worker that is still slow has tasks left to hand over. */
@@ -132,6 +142,9 @@ final class ImpairmentTracker {
       ClusterState state,
       Collection<SessionHealth> sessions,
       long nowNanos) {
+    reliefs.keySet().stream()
+        .filter(session -> !state.isSessionActive(session))
+        .forEach(budget::recordRevocation);
     reliefs
         .entrySet()
         .removeIf(
@@ -140,13 +153,16 @@ final class ImpairmentTracker {
                     || nowNanos - entry.getValue().lastOutlierNanos >= exclusionNanos);
     reliefs.forEach(
         (session, relief) -> {
-          if (!outlierSinceNanos.containsKey(session)) {
+          Long slowSinceNanos = outlierSinceNanos.get(session);
+          if (slowSinceNanos == null) {
             return;
           }
           relief.lastOutlierNanos = nowNanos;
           relief.updateTasks(state, session, nowNanos);
           if (relief.hasTasks) {
             verdict.impairedSessions().add(session);
+          } else {
+            budget.recordSlowEmptyWorker(session, slowSinceNanos, nowNanos);
           }
           if (nowNanos >= relief.handoverDeadlineNanos
               && Symptom.THREAD_LAG.computeMedian(sessions) <= MAX_MEDIAN_LAG_TO_REVOKE_MILLIS) {

@@ -19,9 +19,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers heartbeats from memory (R12), on any thread, so that no lease waits for planning, a status
- * or the store. It acts only under a {@link Permit} that the coordinator's own thread renews. No
- * method takes longer than one pass over the sessions.
+ * Answers heartbeats from memory (R12), on any thread, so that no lease waits for planning, a
+ * status or the store. It acts only under a {@link Permit} that the coordinator's own thread
+ * renews. No method takes longer than one pass over the sessions.
  */
 final class LeaseGranter {
   /**
@@ -124,8 +124,7 @@ final class LeaseGranter {
 
   /** A replacement of which no peer knew may have confirmed a revocation that the copy lacks. */
   private static boolean isCopyOutdated(Heartbeat heartbeat, Permit current) {
-    return !current.hasReadStore()
-        && heartbeat.lease().knowsGenerationAbove(current.generations());
+    return !current.hasReadStore() && heartbeat.lease().knowsGenerationAbove(current.generations());
   }
 
   /** A stop record admits a takeover, of which only the store would tell this process. */

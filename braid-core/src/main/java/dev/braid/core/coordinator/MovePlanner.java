@@ -43,6 +43,12 @@ final class MovePlanner {
   /** A task leaves an impaired worker unless it would saturate every other. */
   private static final double MAX_URGENT_UTILIZATION = 1;
 
+  /** While workers keep failing, a replacement waits for this part of the rebalancing delay. */
+  private static final int CHURN_DELAY_DIVISOR = 6;
+
+  /** It then takes tasks only from the workers with more than this many times their share. */
+  private static final double CHURN_DONOR_FACTOR = 1.25;
+
   /** Planning reads all placements, so while nothing changes it pauses: for 1 s at 40,000 tasks. */
   private static final long IDLE_NANOS_PER_TASK = 25_000;
 
@@ -62,7 +68,12 @@ final class MovePlanner {
   /** By task key, the id of the worker that the task has lost last. */
   private final Map<Long, String> formerWorkerIds = new HashMap<>();
 
+  /** By worker id, when a session was last revoked that had not lasted for the delay. */
+  private final Map<String, Long> earlyLossNanosByWorkerId = new HashMap<>();
+
   private Set<Integer> impairedSessionIds = Set.of();
+  private long lastRevocationNanos = Clock.NEVER;
+  private boolean hasChurn;
   private long nextPlanningNanos;
   private int rebalanceRoundCount;
 
@@ -134,6 +145,7 @@ final class MovePlanner {
         previous.getSessions().stream()
             .anyMatch(session -> !session.isRevoked() && !current.isSessionActive(session.id()));
     if (hasRevocation) {
+      recordChurn(previous, current);
       revocationTimer.recordEvent();
       recordFormerWorkers(previous, current, change);
     }
@@ -197,6 +209,20 @@ final class MovePlanner {
     }
   }
 
+  /** Revocations that follow each other within the short delay are one fault. */
+  private void recordChurn(ClusterState previous, ClusterState current) {
+    long nowNanos = clock.getNanos();
+    long gapNanos =
+        lastRevocationNanos == Clock.NEVER ? delayNanos : nowNanos - lastRevocationNanos;
+    hasChurn = gapNanos < delayNanos && (hasChurn || gapNanos >= delayNanos / CHURN_DELAY_DIVISOR);
+    lastRevocationNanos = nowNanos;
+    earlyLossNanosByWorkerId.values().removeIf(lossNanos -> nowNanos - lossNanos > delayNanos);
+    previous.listActiveSessions().stream()
+        .filter(session -> !current.isSessionActive(session.id()))
+        .filter(session -> detector.measureMembershipNanos(session.id()) < delayNanos)
+        .forEach(session -> earlyLossNanosByWorkerId.put(session.getNode().id(), nowNanos));
+  }
+
   private void recordFormerWorkers(
       ClusterState previous, ClusterState current, StateChange change) {
     formerWorkerIds.keySet().removeIf(key -> current.findPlacement(key) == null);
@@ -232,8 +258,14 @@ final class MovePlanner {
       round.startMoves(
           overloads.selectMoves(round.state(), round.candidates(), canMove, slotCount),
           Successor.Phase.PRELOAD);
-      if (round.draft().isEmpty() && membershipTimer.isSettled()) {
-        planRebalancing(round, canMove);
+      if (!round.draft().isEmpty()) {
+        return;
+      }
+      long shortDelayNanos = delayNanos / CHURN_DELAY_DIVISOR;
+      if (membershipTimer.isSettled()) {
+        planRebalancing(round, canMove, delayNanos, /* donorFactor= */ 1);
+      } else if (hasChurn && clock.getNanos() - lastRevocationNanos >= shortDelayNanos) {
+        planRebalancing(round, canMove, shortDelayNanos, CHURN_DONOR_FACTOR);
       }
     }
   }
@@ -294,7 +326,8 @@ final class MovePlanner {
   }
 
   /** Only a new session receives tasks, and only until it once has its share, so nothing flaps. */
-  private void planRebalancing(Round round, Predicate<TaskPlacement> canMove) {
+  private void planRebalancing(
+      Round round, Predicate<TaskPlacement> canMove, long minMembershipNanos, double donorFactor) {
     Set<Integer> receivingSessionIds =
         round.activeMoves().stream()
             .map(TaskPlacement::getSuccessorSession)
@@ -303,12 +336,18 @@ final class MovePlanner {
         round.candidates().stream()
             .filter(session -> session.mode() == WorkerSession.Mode.NEEDS_SHARE)
             .filter(session -> !receivingSessionIds.contains(session.id()))
-            .filter(session -> detector.measureMembershipNanos(session.id()) >= delayNanos)
+            .filter(
+                session ->
+                    detector.measureMembershipNanos(session.id())
+                        >= (earlyLossNanosByWorkerId.containsKey(session.getNode().id())
+                            ? delayNanos
+                            : minMembershipNanos))
             .collect(Collectors.toCollection(ArrayList::new));
     if (targets.isEmpty()) {
       return;
     }
-    Rebalancer rebalancer = new Rebalancer(round.state(), round.candidates(), loads, canMove);
+    Rebalancer rebalancer =
+        new Rebalancer(round.state(), round.candidates(), loads, canMove, donorFactor);
     // Each target costs a pass over all tasks, even if it can take none. So they take turns.
     Collections.rotate(targets, rebalanceRoundCount++ % targets.size() * MAX_REBALANCE_TARGETS);
     for (WorkerSession target :

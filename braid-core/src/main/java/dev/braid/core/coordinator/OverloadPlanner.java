@@ -33,6 +33,13 @@ final class OverloadPlanner {
   /** Each attempt reads all placements, so this bounds the time of a round. */
   private static final int MAX_WORKERS_PER_ROUND = 4;
 
+  /**
+   * Within one cool-down, at most one task in this many moves, but at least {@link #MIN_BUDGET}.
+   */
+  private static final int TASKS_PER_MOVE = 400;
+
+  private static final int MIN_BUDGET = 32;
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Clock clock;
@@ -61,7 +68,11 @@ final class OverloadPlanner {
             .sorted(Comparator.comparingLong(this::getNextAttemptNanos))
             .limit(MAX_WORKERS_PER_ROUND)
             .toList();
-    if (overloaded.isEmpty()) {
+    long taskCount =
+        state.getJobs().stream().mapToLong(job -> job.getTopology().countTasks()).sum();
+    int budget = (int) Math.max(MIN_BUDGET, taskCount / TASKS_PER_MOVE);
+    int moveLimit = Math.min(maxTaskCount, budget - coolDownEndNanosByTask.size());
+    if (overloaded.isEmpty() || moveLimit <= 0) {
       return List.of();
     }
     TaskPlacer placer = new TaskPlacer(state, candidates, loads);
@@ -71,7 +82,7 @@ final class OverloadPlanner {
           placer.relieveWorker(
               session.id(),
               canMove.and(task -> !coolDownEndNanosByTask.containsKey(task.getKey())),
-              Math.min(MAX_MOVES_PER_WORKER, maxTaskCount - nextEpochs.size()));
+              Math.min(MAX_MOVES_PER_WORKER, moveLimit - nextEpochs.size()));
       nextAttemptNanosBySession.put(
           session.id(), nowNanos + (moves.isEmpty() ? RETRY_DELAY_NANOS : OVERLOAD_DURATION_NANOS));
       for (TaskPlacement move : moves) {

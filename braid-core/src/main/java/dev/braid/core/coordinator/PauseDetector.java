@@ -1,7 +1,7 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.core.lease.SendTime;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.lease.SendTime;
 import java.util.concurrent.TimeUnit;
 
 /** Notices that the process was paused or its machine frozen, on either clock. */

@@ -54,9 +54,9 @@ final class Planner {
     this.reports = reports;
     checkpointRecords = new CheckpointRecordPlanner(clock, reports);
     this.shutdown = shutdown;
-    health = new HealthTracker(clock);
-    sessions = new SessionPlanner(clock, settings, detector, peers, health);
     loads = new LoadTable(clock, detector::measureMembershipNanos);
+    health = new HealthTracker(clock, loads::hasHeadroom);
+    sessions = new SessionPlanner(clock, settings, detector, peers, health);
     tasks = new TaskPlanner(clock, settings, detector, health, reports, loads);
     moves =
         new MovePlanner(

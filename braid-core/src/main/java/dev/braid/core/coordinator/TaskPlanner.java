@@ -1,6 +1,5 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.core.placement.StateChange;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
@@ -11,6 +10,7 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.LoadTable;
+import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.Successor;
 import dev.braid.core.placement.TaskPlacement;
@@ -187,13 +187,14 @@ final class TaskPlanner {
     if (draft.isEmpty() && state.getVersion() == recoveredVersion) {
       return false;
     }
-    boolean hasTask = state.getJobs().stream()
-        .filter(JobState::needsPlacement)
-        .flatMap(job -> job.listPlacements().stream())
-        .anyMatch(task -> !task.isAssigned() && task.epoch() > 0);
+    boolean hasTask =
+        state.getJobs().stream()
+            .filter(JobState::needsPlacement)
+            .flatMap(job -> job.listPlacements().stream())
+            .anyMatch(task -> !task.isAssigned() && task.epoch() > 0);
     if (draft.isEmpty() && !hasTask) {
- recoveredVersion = state.getVersion();
-}
+      recoveredVersion = state.getVersion();
+    }
     return hasTask;
   }
 

@@ -31,7 +31,8 @@ public final class LoadTable {
   record MeasuredTask(TaskLoad load, int session, int speed) {}
 
   /** {@code overloadStartNanos} is {@link Clock#NEVER} while the worker is not overloaded. */
-  private record MeasuredWorker(LoadMeasurement measurement, long overloadStartNanos) {}
+  private record MeasuredWorker(
+      LoadMeasurement measurement, long overloadStartNanos, boolean isMachineBusy) {}
 
   private final Clock clock;
   private final IntToLongFunction measureMembershipNanos;
@@ -52,12 +53,14 @@ public final class LoadTable {
     if (!state.isSessionActive(sessionId)) {
       return;
     }
-    boolean isOverloaded = measurement.computeUtilization() > OVERLOAD_UTILIZATION;
+    double utilization = measurement.computeUtilization();
+    boolean isOverloaded = utilization > OVERLOAD_UTILIZATION;
     workers.put(
         sessionId,
         new MeasuredWorker(
             measurement,
-            isOverloaded ? clock.getNanos() - measureOverloadNanos(sessionId) : Clock.NEVER));
+            isOverloaded ? clock.getNanos() - measureOverloadNanos(sessionId) : Clock.NEVER,
+            utilization + measurement.foreignUtilization() > OVERLOAD_UTILIZATION));
     for (TaskLoad task : measurement.tasks()) {
       TaskPlacement placement = state.findPlacement(task.key());
       if (placement != null && placement.session() == sessionId) {
@@ -80,6 +83,12 @@ public final class LoadTable {
     return worker == null || worker.overloadStartNanos() == Clock.NEVER
         ? 0
         : clock.getNanos() - worker.overloadStartNanos();
+  }
+
+  /** Returns false if most measured workers are overloaded, counting other processes' load. */
+  public boolean hasHeadroom() {
+    return 2 * workers.values().stream().filter(MeasuredWorker::isMachineBusy).count()
+        <= workers.size();
   }
 
   @Nullable LoadMeasurement findWorker(int sessionId) {

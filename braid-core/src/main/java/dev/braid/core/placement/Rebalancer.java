@@ -25,6 +25,7 @@ public final class Rebalancer {
   private final ClusterLoad load;
   private final Predicate<TaskPlacement> canMove;
   private final Set<Long> selectedKeys = new HashSet<>();
+  private final double donorFactor;
   private final long taskCount;
   private final double capacity;
 
@@ -37,12 +38,17 @@ public final class Rebalancer {
       boolean hasRunOnTarget,
       double stageSurplus) {}
 
-  /** Balances the tasks that match {@code canMove} among {@code candidates}, which is not empty. */
+  /**
+   * Balances the tasks that match {@code canMove} among {@code candidates}, which is not empty.
+   * Only workers with more than {@code donorFactor} times their share give tasks.
+   */
   public Rebalancer(
       ClusterState state,
       List<WorkerSession> candidates,
       LoadTable loads,
-      Predicate<TaskPlacement> canMove) {
+      Predicate<TaskPlacement> canMove,
+      double donorFactor) {
+    this.donorFactor = donorFactor;
     this.canMove = canMove;
     load = new ClusterLoad(state, candidates, loads);
     taskCount = load.listWorkers().stream().mapToLong(WorkerLoad::getTaskCount).sum();
@@ -87,7 +93,7 @@ public final class Rebalancer {
       double receiverDensity = (stage.countTasks(receiver) + 1) / receiver.getCapacity();
       for (TaskPlacement task : stage.getTasks()) {
         WorkerLoad donor = load.findWorker(task.session());
-        if (donor == null || donor.getTaskCount() <= computeShare(donor)) {
+        if (donor == null || donor.getTaskCount() <= Math.ceil(donorFactor * computeShare(donor))) {
           continue;
         }
         Choice choice =

@@ -306,7 +306,8 @@ public final class WorkerAgent {
   /** Returns by how much a grant can overtake the change that it names: 300 ms at 2,000 workers. */
   private long computeBroadcastNanos() {
     return environment.settings().heartbeatIntervalNanos()
-        * Math.round((float) state.getHeader().expectedWorkerCount() / WORKERS_PER_BROADCAST_INTERVAL);
+        * Math.round(
+            (float) state.getHeader().expectedWorkerCount() / WORKERS_PER_BROADCAST_INTERVAL);
   }
 
   private void handleFenceNotice(SessionEnded ended) {

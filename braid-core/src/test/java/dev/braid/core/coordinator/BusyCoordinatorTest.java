@@ -1,9 +1,9 @@
 package dev.braid.core.coordinator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.control.ControlSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The coordinators' control threads are busy with long steps. Times are simulated. */

@@ -96,7 +96,9 @@ abstract class TestProcess implements Clock {
   }
 
   private void runBacklog() {
-    while (isAlive && scheduler.getNanos() >= Math.max(pauseEndNanos, stallEndNanos) && !backlog.isEmpty()) {
+    while (isAlive
+        && scheduler.getNanos() >= Math.max(pauseEndNanos, stallEndNanos)
+        && !backlog.isEmpty()) {
       backlog.remove().run();
       long deadlineNanos = step();
       if (deadlineNanos < wakeNanos) {

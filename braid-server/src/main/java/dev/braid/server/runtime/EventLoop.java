@@ -1,10 +1,10 @@
 package dev.braid.server.runtime;
 
-import java.time.Duration;
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
