@@ -117,4 +117,6 @@ The model first failed with a stop record, because its replacements granted with
 | A cluster starts on a copy of a running cluster's store | 6.9 s | All tasks wait for the command. |
 | The store fails while a stop's outcome is stored | Reads continued | No leases until the store returns |
 
+An upgrade of a state without directory ids on new machines [waits for the command](bugs/second-cluster-displaces-earlier-release.md#the-fence) too.
+
 The times are sums of the configured periods. At 2,000 machines one is lost every few minutes, so the fourth row is likely whenever most coordinators' disks are lost.

@@ -13,7 +13,7 @@
  * A process that knows a stop's outcome grants only while its reads are timely, so after the delay it
  * knows of the takeover or grants nothing. The sizes without PROOF check that step in detail.
  *
- * Without PROOF, a directory was copied or the state predates the ids, and the delay admits all.
+ * Without PROOF, a directory was copied, and the delay admits all.
  * The assumption, from the moment that a slot's takeover is stored: a read of its old process takes
  * at most a tick, unless a pause of over a tick interrupts it. SLOW_READS removes the assumption.
  *

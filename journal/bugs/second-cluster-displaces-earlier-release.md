@@ -27,19 +27,19 @@ copy of the store finds its original there.
 
 This page used to say that the handshake of release 0.1 names no store. That was wrong, and the script's `--first-release` shows that it is protected.
 
-## What remains
+## The fence
 
-The check needs a common network and cluster secret, and the earlier release's path must lead to the store on the new coordinator's machine.
-The script with `--other-secret` is expected to fail.
+That check needs a common network and cluster secret, and the earlier release's path must lead to the store on the new coordinator's machine.
 
-Without a common network, no fix is possible. An idle earlier release writes nothing to the store, so it looks like one that was stopped for an upgrade onto new machines.
-A failed TLS handshake at a stored address names no store either, so refusing on that would stop every trial on a copy with its own secret.
-
-## Why no check can close it
-
-Take two histories. In the first, an earlier release is stopped, and the upgrade starts on new machines. In the second, it runs without input, and the new machines cannot connect to it.
+Without those, take two histories. In the first, an earlier release is stopped, and the upgrade starts on new machines. In the second, it runs without input, and the new machines cannot connect to it.
 No earlier release records its stop, locks anything in the store or writes while idle. So both histories leave the same objects, and every request of the new cluster gets the same answer.
-The first is the documented upgrade, which must proceed, so the second does too. Nor can the new cluster stop the old one: it takes a state in a later format for a store outage, and keeps granting.
 
-Demanding `braid cluster fence` in both histories would be safe, but it would stall every upgrade on new machines until an operator repeats what the upgrade's first step has done.
-So this is an assumption in `docs/promises.md`. It ends with the first upgrade, because a state with directory ids [needs evidence](../coordinator-replacement.md#a-timeout-is-no-proof).
+This page used to conclude that no fix exists, because the first history must proceed. That was wrong: waiting for an operator is safe in both.
+
+**Fix:** A coordinator record without a directory id is no [evidence](../coordinator-replacement.md#a-timeout-is-no-proof). The new cluster's tasks wait for
+`braid cluster fence`, and write nothing meanwhile. A restart with the same kernel token, as in an upgrade in place, is no takeover and does not wait.
+
+**Test:** `TakeoverTest.replacementsOfAnEarlierReleaseWaitForTheFence`, and the script with `--other-secret`.
+
+**Cost:** One command in the first upgrade on new machines, in new pods, or after a reboot. The second cluster still writes a state that the earlier release
+cannot read, which that treats as an outage of the store: it keeps publishing, and recovers no task until it is upgraded.

@@ -130,6 +130,7 @@ final class Membership {
       records.set(slot, records.get(slot).withAdmission(Admission.ADMITTED));
       draft.setCoordinators(records);
     } else if (!records.get(slot).identity().hasDirectoryId()
+        && identity.hasDirectoryId()
         && peers.hasMajorityStatus(draft.getState())) {
       // An earlier write would make the state unreadable for a majority of the earlier release.
       records.set(slot, records.get(slot).withProcess(node, identity));

@@ -55,7 +55,7 @@ public record CoordinatorRecord(
   public boolean isHeldBy(NodeInfo otherNode, ProcessIdentity otherIdentity) {
     return node.equals(otherNode)
         && identity.token().equals(otherIdentity.token())
-        && identity.matchesDirectory(otherIdentity);
+        && (!identity.hasDirectoryId() || identity.matchesDirectory(otherIdentity));
   }
 
   public CoordinatorRecord addChallenge() {

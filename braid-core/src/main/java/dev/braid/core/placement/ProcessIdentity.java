@@ -12,8 +12,8 @@ public record ProcessIdentity(String token, String directoryId) {
     return !directoryId.isEmpty();
   }
 
-  /** Returns whether {@code successor} has this directory, or this identity predates the ids. */
+  /** Returns whether {@code successor} is known to have this identity's directory. */
   public boolean matchesDirectory(ProcessIdentity successor) {
-    return !hasDirectoryId() || directoryId.equals(successor.directoryId);
+    return hasDirectoryId() && directoryId.equals(successor.directoryId);
   }
 }

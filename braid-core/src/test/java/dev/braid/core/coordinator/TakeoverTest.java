@@ -40,6 +40,27 @@ class TakeoverTest {
     assertThat(cluster.fenceReplacedCoordinators()).isEmpty();
   }
 
+  /** An earlier release stored no directory ids, and takes a later format for a store outage. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void replacementsOfAnEarlierReleaseWaitForTheFence(int coordinatorCount) {
+    TestCluster cluster = TestCluster.startWithJob(coordinatorCount, 4);
+    for (int index = 0; index < coordinatorCount; index++) {
+      TestCoordinator previous = cluster.coordinators.get(index);
+      cluster.killProcess(previous);
+      cluster.startCoordinator(index, new ProcessIdentity(previous.identity.token(), ""));
+      cluster.runFor(5000);
+    }
+    assertThat(cluster.getCoordinator().getClusterState().getCoordinators())
+        .noneMatch(record -> record.identity().hasDirectoryId());
+
+    rebootAllMachines(cluster, 0);
+
+    cluster.assertHoldsFor(60_000, () -> cluster.countPublishingTasks() == 0);
+    assertThat(cluster.fenceReplacedCoordinators()).hasSize(coordinatorCount);
+    cluster.awaitRunningJob(2000);
+  }
+
   @Test
   void directoryOfAWaitingReplacementProvesNothingAboutItsPredecessor() {
     TestCluster cluster = rebootAllMachines(3, 0);

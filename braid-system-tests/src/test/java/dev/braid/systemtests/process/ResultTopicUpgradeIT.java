@@ -56,7 +56,7 @@ class ResultTopicUpgradeIT {
                   .doesNotThrowAnyException());
       assertThat(readLastRows(topics)).isNotEmpty().hasSizeLessThan(expectedRows.size());
 
-      braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+      StoredSample.startCluster(braid);
 
       Polling.waitUntilAsserted(() -> assertThat(readLastRows(topics)).isEqualTo(expectedRows));
       // The owners restore the rows at the upgrade, independently of the coordinator's change.

@@ -90,7 +90,7 @@ class StoredGapIT {
     }
     broker.start();
     broker.waitUntilReady();
-    braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+    StoredSample.startCluster(braid);
     client = LocalCluster.openCluster(clusterDirectory).openClient();
   }
 

@@ -38,6 +38,12 @@ final class StoredSample {
     return new KafkaBroker(directory.resolve("kafka-0"), List.of(moveToFreePorts(directory)), 0);
   }
 
+  /** Starts the unpacked sample in the directory "cluster", as an upgrade onto new machines. */
+  static void startCluster(BraidScript braid) {
+    braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+    braid.runCommand("cluster", "fence").expectSuccess();
+  }
+
   /** The recorded ports may be in use. Returns the new address of the last node, the broker. */
   private static BrokerAddress moveToFreePorts(Path directory) throws IOException {
     Path layoutFile = directory.resolve("layout.json");

@@ -73,7 +73,7 @@ class StoredSampleIT {
       topics.deleteRecords("events", Map.of(0, DELETED_OFFSET_COUNT, 1, DELETED_OFFSET_COUNT));
       sendDecimalPayments(topics, 10, acceptsDecimals ? 0 : Long.MAX_VALUE);
 
-      braid.runCommand("cluster", "up", "--dir", "cluster").expectSuccess();
+      StoredSample.startCluster(braid);
 
       BraidClient client = LocalCluster.openCluster(clusterDirectory).openClient();
       if (formatVersion >= 3) {
