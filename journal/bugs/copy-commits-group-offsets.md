@@ -15,18 +15,28 @@ runs it.
 
 **Cost:** After a store has moved, jobs without a sink need the take-over too.
 
-**What remains:** For a job without a sink, a copy still commits if it has the same URI, or was made of an earlier release's
-store. Such a job has no claim, because it needs no permission for transactional ids.
+## The same URI, or a store of an earlier release
 
-While the original is stopped, no fix is possible. This is an argument, and no code was tried. The copy finds the same store, URI and Kafka as a
-restart or an upgrade of the original on new machines, which must commit. A running original commits every 10 s, so a copy could notice it by reading the
-group's offsets before its own first commit. That was not built, for these reasons:
+The URI does not tell those copies from their original, and a job without a sink has no claim, because it needs no permission for transactional ids.
 
-- It shows only that another cluster commits, and not which one is the original. An original that restarts beside a running copy would stop committing, and the group would
-  have only the copy's offsets. Today a running original overwrites them within 10 s.
-- Kafka returns no commit time, so an idle original of an earlier release looks like a stopped one.
-- The first commit after every start or move of a source would wait for over 10 s, but an exiting worker has 3 s for its last commit.
+**Fix:** Each commit's metadata has hashes of the coordinators' directory ids and a random value. A cluster whose coordinators are mostly
+replacements reads the group before it commits. It overwrites another cluster's offset only after 25 s without a change, and not within 10 minutes of a change that it has seen.
 
-Such a check could only narrow the case. Kafka has no conditional commit of group offsets, and an original that is paused or cut off for any time looks like a stopped one.
-Braid never reads these offsets, so no row depends on them. If an operator deletes input by them, the original's sources stop and name the offsets. The promises
-now state that assumption, and the script with `--earlier-release` shows what happens without it.
+| Option | Verdict |
+| --- | --- |
+| A new group after each takeover | It is exact, but every reboot of all machines would break the operator's dashboards. |
+| Join the group as a member | Kafka would then refuse the other cluster's commits, but every source would need the member's generation. |
+| Commit the lower of the two offsets | It needs no original, but the higher cluster is invisible while it is silent, so the group can still pass it. |
+| A nonce for each worker | Every moved source would wait 25 s, during which the copy would take over. |
+| **The cluster's signature in the metadata** | Chosen. A moved source commits at once, and an idle original stays visible. |
+
+**Test:** `OtherCommitterDetectorTest` and the last step of `CopiedConsumerGroupIT`.
+
+**Cost:** One more request for each commit after a takeover. After a move, the first commit takes 30 s, and a stop within that time leaves the earlier, lower offsets.
+
+## Why the rest has no fix
+
+While the original is stopped, the copy finds the same store, URI and Kafka as a restart or an upgrade of the original on new machines, which must commit.
+An original that is paused or cut off throughout the observation looks like a stopped one. So does an idle one of an earlier release, whose commits
+are all alike, until its offset changes. No task reads these offsets, so no row depends on them. If an operator deletes input by them, the original's sources stop and name
+the offsets. The promises state that assumption, and the script with `--earlier-release` shows what happens without it.

@@ -317,21 +317,22 @@ final class AdminSession implements TransactionalIds {
         == 0;
   }
 
-  void commitOffsets(String groupId, Map<TopicPartition, Long> offsetsByPartition)
+  void commitOffsets(String groupId, Map<TopicPartition, Long> offsetsByPartition, String metadata)
       throws TopicException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     offsetsByPartition.forEach(
-        (partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
+        (partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset, metadata)));
     waitForResult(admin.alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
-  Map<TopicPartition, Long> readCommittedOffsets(String groupId) throws TopicException {
-    Map<TopicPartition, Long> offsetsByPartition = new HashMap<>();
+  Map<TopicPartition, GroupOffset> readCommittedOffsets(String groupId) throws TopicException {
+    Map<TopicPartition, GroupOffset> offsetsByPartition = new HashMap<>();
     waitForResult(admin.listConsumerGroupOffsets(groupId).partitionsToOffsetAndMetadata())
         .forEach(
             (partition, committed) -> {
               if (committed != null) {
-                offsetsByPartition.put(partition, committed.offset());
+                offsetsByPartition.put(
+                    partition, new GroupOffset(committed.offset(), committed.metadata()));
               }
             });
     return offsetsByPartition;

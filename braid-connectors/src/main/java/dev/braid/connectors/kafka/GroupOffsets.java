@@ -8,32 +8,47 @@ import org.apache.kafka.common.TopicPartition;
 /** The offsets of a job's consumer groups, by source index. */
 record GroupOffsets(AdminSession session, JobTopology job) {
   /** See {@link TopicAdministrator#commitGroupOffsets}. */
-  void commitOffsets(int viewGroup, Map<Integer, Long> offsets, boolean areViewsAligned)
+  void commitOffsets(
+      int viewGroup, Map<Integer, Long> offsets, String metadata, boolean areViewsAligned)
       throws TopicException {
     Map<TopicPartition, Long> offsetsByPartition = new HashMap<>();
     (viewGroup > 0 || areViewsAligned ? offsets : limitToAddedViews(offsets))
         .forEach(
             (sourceIndex, offset) -> offsetsByPartition.put(getPartition(sourceIndex), offset));
-    session.commitOffsets(formatGroupId(viewGroup), offsetsByPartition);
+    session.commitOffsets(formatGroupId(viewGroup), offsetsByPartition, metadata);
+  }
+
+  Map<Integer, GroupOffset> readOffsets(int viewGroup) throws TopicException {
+    Map<TopicPartition, GroupOffset> committed =
+        session.readCommittedOffsets(formatGroupId(viewGroup));
+    Map<Integer, GroupOffset> offsets = new HashMap<>();
+    for (int sourceIndex = 0; sourceIndex < job.countSources(); sourceIndex++) {
+      GroupOffset offset = committed.get(getPartition(sourceIndex));
+      if (offset != null) {
+        offsets.put(sourceIndex, offset);
+      }
+    }
+    return offsets;
   }
 
   private Map<Integer, Long> limitToAddedViews(Map<Integer, Long> offsets) throws TopicException {
     Map<Integer, Long> lowestOffsets = new HashMap<>(offsets);
     for (int viewGroup = 1; viewGroup < job.countGroups(); viewGroup++) {
-      Map<TopicPartition, Long> committed = session.readCommittedOffsets(formatGroupId(viewGroup));
+      Map<Integer, GroupOffset> committed = readOffsets(viewGroup);
       var startOffsets = job.getGroup(viewGroup).startOffsets();
       lowestOffsets.replaceAll(
           (sourceIndex, offset) ->
               Math.min(
                   offset,
-                  committed.getOrDefault(
-                      getPartition(sourceIndex), startOffsets.get(sourceIndex))));
+                  committed
+                      .getOrDefault(sourceIndex, new GroupOffset(startOffsets.get(sourceIndex), ""))
+                      .offset()));
     }
     return lowestOffsets;
   }
 
   private String formatGroupId(int viewGroup) {
-    return TopicAdministrator.formatGroupId(job) + (viewGroup == 0 ? "" : "." + viewGroup);
+    return TopicAdministrator.formatGroupId(job, viewGroup);
   }
 
   private TopicPartition getPartition(int sourceIndex) {

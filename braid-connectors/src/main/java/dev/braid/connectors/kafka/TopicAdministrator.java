@@ -425,7 +425,7 @@ public final class TopicAdministrator {
           && !session.hasTransactionalId(reservation.formatEarlierLockId())) {
         reservation.appendMarker(ownerId);
       }
-      return reservation.isOwnedBy(ownerId);
+      return reservation.isOwnedBy(ownerId) && reservation.tryAcquireEarlierLock(session, ownerId);
     }
   }
 
@@ -436,7 +436,9 @@ public final class TopicAdministrator {
       TopicDescription description = session.findTopic(topic.topicId()).orElse(null);
       if (description != null && isEmpty(session, description)) {
         TopicReservation reservation = createReservation(session, sink, description);
-        reservation.appendMarker(reservation.formatOwnerId(clusterId, storage));
+        String ownerId = reservation.formatOwnerId(clusterId, storage);
+        reservation.confirmEarlierLock(session, ownerId);
+        reservation.appendMarker(ownerId);
       }
     }
   }
@@ -460,13 +462,32 @@ public final class TopicAdministrator {
    *     not committed them yet
    */
   public void commitGroupOffsets(
-      JobTopology job, int viewGroup, Map<Integer, Long> offsets, boolean areViewsAligned)
+      JobTopology job,
+      int viewGroup,
+      Map<Integer, Long> offsets,
+      String metadata,
+      boolean areViewsAligned)
       throws TopicException {
     SourcePlan source = job.plan().source();
     try (AdminSession session =
         bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
-      new GroupOffsets(session, job).commitOffsets(viewGroup, offsets, areViewsAligned);
+      new GroupOffsets(session, job).commitOffsets(viewGroup, offsets, metadata, areViewsAligned);
     }
+  }
+
+  /** Returns the last commits for the sources of {@code viewGroup}, by source index. */
+  public Map<Integer, GroupOffset> readGroupOffsets(JobTopology job, int viewGroup)
+      throws TopicException {
+    SourcePlan source = job.plan().source();
+    try (AdminSession session =
+        bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
+      return new GroupOffsets(session, job).readOffsets(viewGroup);
+    }
+  }
+
+  /** Returns the consumer group of the sources of {@code viewGroup}. */
+  public static String formatGroupId(JobTopology job, int viewGroup) {
+    return formatGroupId(job) + (viewGroup == 0 ? "" : "." + viewGroup);
   }
 
   /** Returns the result of {@code query} for each topic. All come from one Kafka cluster. */

@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.result.ReservationMarker;
 import dev.braid.connectors.kafka.topic.TopicClient;
@@ -20,6 +21,7 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   private static final long RETRY_DELAY_MILLIS = 300;
+  private static final long CONFIRMATION_DELAY_MILLIS = 2000;
 
   /**
    * Returns whether the topic, whose partitions have {@code endOffsets}, has never had a record.
@@ -44,6 +46,30 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
     return runRequest(marker -> marker.checkOwner(ownerId));
   }
 
+  /**
+   * Excludes a simultaneous submission to a release up to 0.4.1, which has already found the topic
+   * empty and reads no marker. Only the marker's owner may call this.
+   */
+  boolean tryAcquireEarlierLock(TransactionalIds ids, String ownerId) throws TopicException {
+    if (ids.hasTransactionalId(formatConfirmationId(ownerId))) {
+      return true;
+    }
+    // Release 0.4 yields to the lock's creator only if it finds such an id.
+    ids.registerIds(List.of(ownerId + "-holder"));
+    if (runRequest(marker -> marker.tryCreateLock(formatEarlierLockId()))) {
+      confirmEarlierLock(ids, ownerId);
+      return true;
+    }
+    // A concurrent submission to the same cluster may have created the lock.
+    Utils.sleep(CONFIRMATION_DELAY_MILLIS);
+    return ids.hasTransactionalId(formatConfirmationId(ownerId));
+  }
+
+  /** Records that the lock belongs to the cluster of {@code ownerId}. */
+  void confirmEarlierLock(TransactionalIds ids, String ownerId) throws TopicException {
+    ids.registerIds(List.of(formatConfirmationId(ownerId)));
+  }
+
   void appendMarker(String ownerId) throws TopicException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -61,6 +87,10 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
 
   static boolean isEmpty(List<Long> endOffsets) {
     return endOffsets.stream().allMatch(offset -> offset == 0);
+  }
+
+  private static String formatConfirmationId(String ownerId) {
+    return ownerId + "-confirmed";
   }
 
   private <T> T runRequest(Function<ReservationMarker, CompletableFuture<T>> request)

@@ -2,6 +2,8 @@ package dev.braid.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.connectors.kafka.claim.TransactionalIds;
+import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.SinkPlan;
@@ -9,8 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,12 +102,64 @@ class TopicReservationIT extends SingleBrokerTestBase {
     assertThat(tryReserveTopic(2)).isFalse();
   }
 
-  private void registerId(String suffix) throws Exception {
+  /** The earlier release has found the topic empty before, and now runs its own protocol. */
+  @Test
+  void earlierReleaseFindsTheLockAndItsHolder() throws Exception {
+    assertThat(tryReserveTopic(1)).isTrue();
+
+    try (TransactionalIds ids = fixture.administrator.openTransactionalIds(sink)) {
+      assertThat(ids.tryCreateTransactionalId(formatLockId())).isFalse();
+    }
+    assertThat(fixture.admin.listTransactions().all().get())
+        .anyMatch(
+            listing ->
+                listing.state() == TransactionState.EMPTY
+                    && listing.transactionalId().startsWith(formatLockId() + "-"));
+    assertThat(tryReserveTopic(1)).isTrue();
+  }
+
+  @Test
+  void markerYieldsToALockThatAnEarlierReleaseHasCreatedMeanwhile() throws Exception {
+    appendMarker();
+    registerId("");
+
+    assertThat(tryReserveTopic(1)).isFalse();
+  }
+
+  /** The first attempt has ended before the lock's confirmation, as after a lost response. */
+  @Test
+  void completesAReservationThatWasInterruptedAfterCreatingTheLock() throws Exception {
+    appendMarker();
     fixture
         .admin
-        .fenceProducers(List.of("braid-reservation-" + result.topicId() + suffix))
+        .fenceProducers(List.of(formatLockId()), new FenceProducersOptions().timeoutMs(30_000))
         .all()
         .get();
+
+    assertThat(tryReserveTopic(1)).isTrue();
+  }
+
+  private void appendMarker() throws TopicException {
+    TopicReservation reservation =
+        new TopicReservation(
+            KafkaSettings.PLAINTEXT,
+            new TopicReference(
+                sink.bootstrapServers(),
+                topic,
+                Uuid.fromString(result.topicId()),
+                result.clusterId()));
+    reservation.appendMarker(reservation.formatOwnerId(1, fixture.administrator.getStorage()));
+  }
+
+  private String formatLockId() {
+    return "braid-reservation-" + result.topicId();
+  }
+
+  /** Uses the request and the timeout of the earlier releases. */
+  private void registerId(String suffix) throws Exception {
+    try (TransactionalIds ids = fixture.administrator.openTransactionalIds(sink)) {
+      ids.registerIds(List.of(formatLockId() + suffix));
+    }
   }
 
   private List<Boolean> reserveConcurrently(long... clusterIds) throws Exception {

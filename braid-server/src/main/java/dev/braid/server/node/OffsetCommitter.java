@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import dev.braid.connectors.kafka.GroupOffset;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.control.StopOutcome;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the checkpointed offsets of a worker's sources to each job's consumer group, for Kafka's
- * lag tools. Braid never reads them, so a commit needs no lease and may fail.
+ * lag tools. No task reads them, so a commit needs no lease and may fail.
  */
 final class OffsetCommitter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetCommitter.class);
@@ -56,6 +57,9 @@ final class OffsetCommitter implements AutoCloseable {
   private final KeyedExecutor<String> rounds;
 
   private final Map<String, RoundState> statesByServers = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Map<String, OtherCommitterDetector>> detectorsByJobId =
+      new ConcurrentHashMap<>();
 
   /** Once it is set, a round finishes at most the commit of {@link RoundState#committingJobId}. */
   private volatile boolean isExiting;
@@ -181,6 +185,7 @@ final class OffsetCommitter implements AutoCloseable {
             .map(job -> getServers(job.getTopology()))
             .collect(Collectors.toSet());
     statesByServers.keySet().retainAll(usedServers);
+    detectorsByJobId.keySet().removeIf(jobId -> clusterState.get().findJob(jobId) == null);
     long nowNanos = System.nanoTime();
     long maxAgeNanos = 0;
     for (String servers : usedServers) {
@@ -252,7 +257,26 @@ final class OffsetCommitter implements AutoCloseable {
         || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
   }
 
+  /** A cluster that has kept most of its first coordinators runs on no copy of the store. */
+  private boolean checkGroup(
+      JobTopology job, int viewGroup, Set<Integer> partitions, ClusterState cluster)
+      throws TopicException {
+    if (cluster.getCoordinators().stream().filter(record -> record.generation() == 0).count()
+        >= cluster.getMajorityCount()) {
+      return true;
+    }
+    Map<Integer, GroupOffset> committedOffsets = topics.readGroupOffsets(job, viewGroup);
+    long nowNanos = System.nanoTime();
+    return detectorsByJobId
+        .computeIfAbsent(job.id(), id -> new ConcurrentHashMap<>())
+        .computeIfAbsent(
+            TopicAdministrator.formatGroupId(job, viewGroup),
+            groupId -> new OtherCommitterDetector(groupId, nowNanos))
+        .checkCommit(partitions, committedOffsets, CommitSignature.ofState(cluster), nowNanos);
+  }
+
   private boolean commitJobOffsets(JobCommit commit, RoundState state) {
+    ClusterState cluster = clusterState.get();
     JobTopology job = commit.job();
     Map<Integer, Map<Integer, Long>> offsetsByViewGroup = new HashMap<>();
     commit
@@ -264,7 +288,11 @@ final class OffsetCommitter implements AutoCloseable {
                     .put(source.index(), offset));
     try {
       for (Map.Entry<Integer, Map<Integer, Long>> group : offsetsByViewGroup.entrySet()) {
-        topics.commitGroupOffsets(job, group.getKey(), group.getValue(), commit.areViewsAligned());
+        if (checkGroup(job, group.getKey(), group.getValue().keySet(), cluster)) {
+          String metadata = CommitSignature.ofState(cluster).createMetadata();
+          topics.commitGroupOffsets(
+              job, group.getKey(), group.getValue(), metadata, commit.areViewsAligned());
+        }
       }
       return true;
     } catch (TopicException failure) {

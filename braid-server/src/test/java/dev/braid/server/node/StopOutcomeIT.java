@@ -155,7 +155,8 @@ class StopOutcomeIT {
         .forEach(CompletableFuture::join);
 
     assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
-        .containsEntry(input, new OffsetAndMetadata(KEY_COUNT + 1));
+        .extractingByKey(input)
+        .returns(KEY_COUNT + 1L, OffsetAndMetadata::offset);
   }
 
   @ParameterizedTest
@@ -206,7 +207,8 @@ class StopOutcomeIT {
         .forEach(CompletableFuture::join);
 
     assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
-        .containsEntry(new TopicPartition("events", 0), new OffsetAndMetadata(KEY_COUNT + 1));
+        .extractingByKey(new TopicPartition("events", 0))
+        .returns(KEY_COUNT + 1L, OffsetAndMetadata::offset);
   }
 
   @Test

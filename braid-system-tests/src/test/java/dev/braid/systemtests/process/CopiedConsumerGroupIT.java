@@ -36,7 +36,7 @@ class CopiedConsumerGroupIT {
   }
 
   @Test
-  void copyCommitsOffsetsOnlyAfterATakeover() throws Exception {
+  void copyCommitsOffsetsOnlyAfterATakeoverAndYieldsToARunningOriginal() throws Exception {
     PaymentJob job = new PaymentJob(ORIGINAL, NAME);
     job.submitJob(PaymentJob.SQL.substring(0, PaymentJob.SQL.indexOf("CREATE SINK")))
         .expectSuccess();
@@ -52,18 +52,25 @@ class CopiedConsumerGroupIT {
     String group = copy.getJob(NAME).path("consumer_group").asText();
 
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", ORIGINAL.readManifest().kafka()))) {
-      admin
-          .alterConsumerGroupOffsets(group, Map.of(PARTITION, new OffsetAndMetadata(MARKER_OFFSET)))
-          .all()
-          .get();
-      Thread.sleep(WATCH_DURATION.toMillis());
-      assertThat(readOffset(admin, group)).isEqualTo(MARKER_OFFSET);
+      assertCommitIsKept(admin, group, MARKER_OFFSET);
 
       braid.runCommand("repair", NAME, "--take-over").expectSuccess();
 
       Polling.waitUntilAsserted(
           () -> assertThat(readOffset(admin, group)).isLessThan(MARKER_OFFSET));
+
+      // The copy now owns the group by its URI, and an original of an earlier release advances.
+      assertCommitIsKept(admin, group, MARKER_OFFSET + 1);
     }
+  }
+
+  private static void assertCommitIsKept(Admin admin, String group, long offset) throws Exception {
+    admin
+        .alterConsumerGroupOffsets(group, Map.of(PARTITION, new OffsetAndMetadata(offset)))
+        .all()
+        .get();
+    Thread.sleep(WATCH_DURATION.toMillis());
+    assertThat(readOffset(admin, group)).isEqualTo(offset);
   }
 
   private static long readOffset(Admin admin, String group) {

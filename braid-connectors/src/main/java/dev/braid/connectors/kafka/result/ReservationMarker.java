@@ -69,6 +69,29 @@ public record ReservationMarker(TopicClient client) {
         .thenCompose(producer -> protocol.commitEmptyTransaction(producer, Map.of(0, 0L)));
   }
 
+  /**
+   * Yields whether this release was the first to register {@code lockId}. It registers no existing
+   * id, so that the id's epoch and timeout still show its creator after a lost response. Earlier
+   * releases register it with a timeout of at most 5 s.
+   */
+  public CompletableFuture<Boolean> tryCreateLock(String lockId) {
+    TransactionCoordinator coordinator = new TransactionCoordinator(client, lockId);
+    return repeatAttempt(
+        () ->
+            coordinator
+                .describeTransaction()
+                .thenCompose(
+                    state ->
+                        state.isEmpty()
+                            ? coordinator
+                                .initializeProducer(ProducerIdAndEpoch.NONE)
+                                .thenApply(producer -> producer.epoch == 0)
+                            : completedFuture(
+                                state.get().producerEpoch() == 0
+                                    && state.get().transactionTimeoutMs()
+                                        == TransactionCoordinator.TRANSACTION_TIMEOUT_MILLIS)));
+  }
+
   /** An offset that the response lacks, as after a compaction, may have been a row. */
   private static Optional<Long> readProducerId(PartitionData data) {
     List<Long> producerIds = new ArrayList<>();
