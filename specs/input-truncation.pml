@@ -1,9 +1,9 @@
 /*
  * The wait for partial tasks after a change of an input partition's leader: R7. An owner publishes
- * nothing while its own checkpoint or that of its partial task covers a record that Kafka has lost.
+ * nothing while its own checkpoint, or its partial task's checkpoint or cursor, covers a record that Kafka has lost.
  * And it waits for no partial task after a leader change that its source has checked and stored.
  *
- * The partition gets a new leader ELECTION_COUNT times while all three tasks are down, and
+ * The partition gets a new leader ELECTION_COUNT times while the source and the owner are down, and
  * that leader may lack any tail of the log. Each task restarts from its last checkpoint any number
  * of times. Fencing and heads are left to barrier.pml.
  *
@@ -25,10 +25,10 @@ bool isRunning[3] = true;
 
 /* The source's TruncationEvidence. */
 byte checkedEpoch, savedCheckedEpoch;
-bool isExcluded = true, isKnownRecovered[2];
+bool isExcluded = true, isKnownRecovered[2], isPartialTaskChecked;
 
 /* The receivers' barriers. */
-bool isRecovered[2] = true, mayBeTruncated, hasSnapshot = true;
+bool isRecovered[2] = true, mayBeTruncated;
 
 /* Whether the source has checkpointed without a possible truncation since the last election. */
 bool isElectionSettled = true;
@@ -67,11 +67,13 @@ inline stepReceiver(task) {
   :: d_step {
        !isRunning[task];
        isRunning[task] = true;
-       isRecovered[task] = false;
-       hasSnapshot = hasSnapshot && task != OWNER
+       isRecovered[task] = false
      }
   :: d_step { /* A frame, which the source sends only once it has checked the receiver's cursor. */
        isRunning[task] && isRunning[SOURCE] && cursor[SOURCE] == endOffset &&
+#ifndef NO_WAIT_FOR_PARTIAL_TASK
+           (task != OWNER || isRecovered[OWNER] || isExcluded || isPartialTaskChecked) &&
+#endif
 #ifdef HEAD_BEFORE_CURSOR_CHECK
            (cursor[task] > endOffset || isContained(cursor[task], cursorEpoch[task]));
 #else
@@ -90,11 +92,7 @@ inline stepReceiver(task) {
            isContained(cursor[task], cursorEpoch[task]);
        isKnownRecovered[task] = true;
        isExcluded = isExcluded || (isKnownRecovered[OWNER] && isKnownRecovered[PARTIAL]) ||
-#ifdef ANY_OWNER_SURVIVES
-           task == OWNER;
-#else
            (task == OWNER && !mayBeTruncated);
-#endif
        checkedEpoch = (isExcluded -> leaderEpoch : checkedEpoch)
      }
   fi
@@ -118,21 +116,29 @@ end:
        isExcluded = leaderEpoch <= checkedEpoch;
        isKnownRecovered[OWNER] = false;
        isKnownRecovered[PARTIAL] = false;
+       isPartialTaskChecked = false;
        assert(isExcluded || !isElectionSettled) /* P3: an old leader change withholds no key. */
      }
-  :: d_step { isRunning[OWNER] && isRunning[PARTIAL] && isRecovered[PARTIAL]; hasSnapshot = true }
+  :: d_step { /* The source hears the partial task, and finds its cursor in the log. */
+       isRunning[SOURCE] && isRunning[PARTIAL] && isContained(cursor[PARTIAL], cursorEpoch[PARTIAL]);
+       isPartialTaskChecked = true
+     }
+#ifdef ANY_OWNER_SURVIVES
+  :: d_step { /* The status of another owner, with other partial tasks, that has recovered since. */
+       isRunning[SOURCE];
+       isExcluded = true
+     }
+#endif
   :: atomic { /* An election. */
-       leaderEpoch < ELECTION_COUNT && !isRunning[SOURCE] && !isRunning[OWNER] && !isRunning[PARTIAL];
+       leaderEpoch < ELECTION_COUNT && !isRunning[SOURCE] && !isRunning[OWNER];
        select(keptCount : 0 .. endOffset);
        d_step { leaderEpoch++; endOffset = keptCount; keptCount = 0; isElectionSettled = false }
      }
   :: d_step { /* A read. */
-#ifndef NO_WAIT_FOR_PARTIAL_TASK
-       (hasSnapshot || !mayBeTruncated) &&
-#endif
        isRunning[OWNER] && isRecovered[OWNER];
        assert(isContained(savedCursor[OWNER], savedEpoch[OWNER])); /* P2 */
-       assert(isContained(savedCursor[PARTIAL], savedEpoch[PARTIAL]))
+       assert(isContained(savedCursor[PARTIAL], savedEpoch[PARTIAL]));
+       assert(isContained(cursor[PARTIAL], cursorEpoch[PARTIAL]))
      }
   od
 }

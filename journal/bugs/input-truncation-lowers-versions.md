@@ -53,7 +53,26 @@ Kafka can still lose acknowledged records, when all in-sync replicas lose them o
 
 - **No evidence exists.** Every task that applied the lost records has failed, and no checkpoint or result row covers them. The store and Kafka then hold the same bytes as in a history in which
   those records were never produced. Only a durable write before each publication would separate the two, and with it an outage of the store would stop all keys.
-- **The evidence is in a task that stays down.** Compare a clean election with one that has truncated the partition, while the same receiver is down. All running tasks get the same
+- **The evidence is in a task that stays silent.** Compare a clean election with one that has truncated the partition, while the same receiver or sink is down, cut off or slow. All other tasks get the same
   responses in both. Waiting for that receiver in the second history means waiting in the first, where it delays keys that are not on its path (P3). Reading its checkpoint in its place would break P4.
 
 So the bounded waits stay for topics without unclean elections, and the source stops as soon as the evidence returns. `reproductions/known/input-truncation --no-evidence` shows the first case.
+
+An owner that has kept running ends the wait for cursors at once, although its own cursor can trail a silent receiver's. Otherwise one receiver that is down would add 5 s to every recovery after the loss of a rack with a broker.
+
+## Evidence in the result topic alone
+
+That proof does not cover a key whose only events since its owner's checkpoint were lost. The topic has its row, but the replay does not change the key, so the snapshot omits it and the sink compares nothing.
+`TruncationScheduleTest.noReadOmitsAKeyThatOnlyTheResultTopicHas` is expected to fail. These designs were considered, and none was built:
+
+| Option | Obstacle |
+| --- | --- |
+| Send all rows after a leader change | It takes about 20 s for 3 million rows after every restart of Braid and Kafka, and does not find a key that the owner lacks. |
+| Count the owner's keys in the topic after its confirmed position, and compare that with the snapshot | A scan keeps hashes without offsets or owners, partly on disk. A rewrite or a fill could give a false alarm, which would stop the job for good. |
+| Send the scanned keys and versions to their owner | It has no false alarm, but needs a new exchange with lookups of cold keys, and the keys' bytes in each scan. It is the most promising. |
+
+## The simulation
+
+Random truncations used to remove a checkpointed record or nothing, which hid all of this. They now start at any offset. A lower row still ends the run.
+It counts as the path "run ended by a lower row after an unrecorded input loss", and not as a violation, only if its key has lost events in a truncation at or above the source's `checkpointed_offset`, that source has restarted, and
+it has not failed. One of the 1,500 seeds from -1500 ended that way, after all nodes had crashed.

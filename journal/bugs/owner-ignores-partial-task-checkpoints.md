@@ -28,11 +28,16 @@ return with it, without checkpoints, and the assertions are the same.
 
 The developers (models) found the last two by reading the code. `TopicChangeTest` has a schedule for each of the three, and `specs/input-truncation.pml` a mutation.
 
+## A partial task that outlives the election
+
+The model assumed that the partial task is down during the election. One that outlives it sent its snapshot, and its status did not reach the restarted source.
+Its owner then published after the source's wait of 5 s. A source that waited for every partial task would let one that is down block all owners.
+
+**Fix.** After that wait, a source's progress lists the partial tasks whose cursors it has not checked. An owner takes no head from it while one of its own is listed.
+That replaces the owner's wait for all snapshots, which only stood in for this check. A partial task that fails after the check now delays nothing.
+
+**Test.** `TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail` on a default topic, with a mutation. The model now lets the partial task run during an election.
+
 ## What remains
 
 An owner waits for the other owners' cursors for [only 5 s](input-truncation-lowers-versions.md).
-
-The model assumes that the partial task is down during the election. Otherwise it finds another case: a partial task that
-outlives the election sends its snapshot, and fails before its status reaches the restarted source. Its owner then publishes after those 5 s.
-`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail` shows that, and is expected to fail. A source that waited for every partial
-task would let one that is down block all owners. A snapshot would instead have to say which source epoch has checked its cursors, which was not built.

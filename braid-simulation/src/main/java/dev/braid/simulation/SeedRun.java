@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
+import dev.braid.simulation.checker.UnrecordedLosses;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.FailoverSchedule;
 import dev.braid.simulation.fault.FaultSchedule;
@@ -72,7 +73,11 @@ public record SeedRun(
             seed >= FIRST_OVERLAP_SEED);
       }
     } catch (Violation found) {
-      violation = found;
+      if (UnrecordedLosses.isCauseOf(found)) {
+        context.coverage().countPath("run ended by a lower row after an unrecorded input loss");
+      } else {
+        violation = found;
+      }
     }
     return new SeedRun(
         seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);

@@ -185,10 +185,14 @@ class TopicChangeTest {
     job.assertConverges();
   }
 
-  @Test
-  void ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail(
+      boolean permitsUncleanElection) {
     ScriptedJob job = new ScriptedJob();
-    job.getInputLog().enableUncleanElection();
+    if (permitsUncleanElection) {
+      job.getInputLog().enableUncleanElection();
+    }
     var puts =
         Stream.of(SOURCE, job.owner).map(task -> job.holdStoreRequests(task, "put", "")).toList();
     job.produceKeyEvents(5);

@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -403,6 +404,20 @@ class TruncationScheduleTest {
     assertSinkStaysStopped();
 
     assertThat(getLastResultVersion(lostKey)).isOne();
+  }
+
+  /** No replay changes the key, so the sink compares no row of it with the topic. */
+  @Test
+  void noReadOmitsAKeyThatOnlyTheResultTopicHas() {
+    job = new ScriptedJob();
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(5 * SECOND);
+    losePublishedEvents(() -> job.produceEvents(1, 1));
+
+    expectFailure(
+        "A loss of input that only the result topic shows can go unnoticed",
+        "ABSENT with version 0 is neither a row nor unavailable",
+        () -> job.simulation.runFor(10 * SECOND));
   }
 
   @Test

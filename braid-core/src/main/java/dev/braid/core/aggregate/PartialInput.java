@@ -247,7 +247,7 @@ final class PartialInput implements RowReceiver.Listener {
    */
   void updateBarrier() {
     if (deltas.hasPassedBarrier()) {
-      snapshots.passHeads(markers, deltas.mayInputBeTruncated());
+      snapshots.passHeads(markers);
     }
     if (!hasCaughtUp && deltas.hasCaughtUp()) {
       hasCaughtUp =

@@ -17,19 +17,14 @@ final class SnapshotBarrier {
   private final BitSet candidatesWithoutSnapshot = new BitSet();
   private final Map<Integer, LongSet> withheldHashesByCandidate = new TreeMap<>();
   private boolean hasPassedHeads;
-  private boolean mayBeTruncated;
 
   /** The first epoch withholds no key, because nothing has been published before it. */
   SnapshotBarrier(int candidateCount, boolean isFirstEpoch) {
     candidatesWithoutSnapshot.set(0, candidateCount, !isFirstEpoch);
   }
 
-  /**
-   * Declares that the cursors have reached the heads. Only the first call's markers count. While
-   * {@code mayBeTruncated}, all keys wait for every partial task, whose checkpoint may reveal that.
-   */
-  void passHeads(OutstandingMarkers markers, boolean mayBeTruncated) {
-    this.mayBeTruncated = mayBeTruncated;
+  /** Declares that the cursors have reached the heads. Only the first call's markers count. */
+  void passHeads(OutstandingMarkers markers) {
     if (!hasPassedHeads) {
       hasPassedHeads = true;
       candidatesWithoutSnapshot.stream()
@@ -47,14 +42,11 @@ final class SnapshotBarrier {
 
   /** Returns whether the owner may publish each key for which {@link #isWithheld} is false. */
   boolean isPassedForUnmarkedKeys() {
-    return hasPassedHeads
-        && !containsHash(MarkerSet.ALL_KEYS)
-        && (!mayBeTruncated || candidatesWithoutSnapshot.isEmpty());
+    return hasPassedHeads && !containsHash(MarkerSet.ALL_KEYS);
   }
 
   boolean isWaitingFor(int candidate) {
-    return withheldHashesByCandidate.containsKey(candidate)
-        || (mayBeTruncated && candidatesWithoutSnapshot.get(candidate));
+    return withheldHashesByCandidate.containsKey(candidate);
   }
 
   boolean hasWithheldKeys() {

@@ -2,9 +2,11 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.FieldCodec;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,6 +20,8 @@ import java.util.Map;
  *     knows fewer can rely on neither of the other two claims
  * @param isCurrent whether the source has worked off the input that accumulated during its restart
  * @param hasBacklog whether the source lags by more than the backlog threshold
+ * @param silentPartialTasks while a truncation is possible, the partial tasks whose cursors the
+ *     source has not checked
  * @param replayNumber zero from the source task, and otherwise the number of the replay task within
  *     the source's epoch
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
@@ -30,6 +34,7 @@ public record SourceProgress(
     boolean isCurrent,
     boolean hasBacklog,
     TruncationStatus truncation,
+    List<TaskId> silentPartialTasks,
     int replayNumber,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
@@ -44,6 +49,7 @@ public record SourceProgress(
         reader.readBoolean(),
         reader.readBoolean(),
         FieldCodec.readEnum(reader, TruncationStatus.class),
+        FieldCodec.readList(reader, input -> TaskId.unpack(input.readVarInt())),
         reader.readVarInt(),
         readEventTimes(reader));
   }
@@ -62,6 +68,8 @@ public record SourceProgress(
     writer.writeBoolean(isCurrent);
     writer.writeBoolean(hasBacklog);
     FieldCodec.writeEnum(writer, truncation);
+    FieldCodec.writeList(
+        writer, silentPartialTasks, (output, task) -> output.writeVarLong(task.pack()));
     writer.writeVarLong(replayNumber);
     eventTimes.forEach(
         (view, time) -> {

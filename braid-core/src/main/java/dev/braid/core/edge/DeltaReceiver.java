@@ -199,11 +199,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return CheckpointRecord.ofPassedGaps(passedGaps.getCount());
   }
 
-  /** Returns whether a truncation before this epoch's barrier has yet to be excluded. */
-  public boolean mayInputBeTruncated() {
-    return !uncheckedPartitions.isEmpty();
-  }
-
   /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
   public boolean hasRecoveredAfterLeaderChange() {
     return hasRecoveredAfterLeaderChange;
@@ -520,7 +515,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       uncheckedPartitions.set(partition, !isTruncationExcluded);
     }
     if (barrier != null) {
-      barrier.recordProgress(partition, progress.getBarrierHead(), cursor);
+      barrier.recordProgress(
+          partition,
+          isRecovering(partition) && hasSilentPartialTask(progress)
+              ? SourceProgress.UNKNOWN_HEAD
+              : progress.getBarrierHead(),
+          cursor);
     }
     backlogPartitions.set(partition, progress.hasBacklog());
     if (progress.isCurrent() && cursor >= progress.head()) {
@@ -538,6 +538,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       EventTime time = Objects.requireNonNull(progress.eventTimes().get(viewName));
       inputProgress.recordReport(partition, time, completeThroughMillis, context.getNanos());
     }
+  }
+
+  /** Such a task may send its snapshot although its cursor would reveal a truncation (R7). */
+  private boolean hasSilentPartialTask(SourceProgress progress) {
+    return !progress.silentPartialTasks().isEmpty()
+        && context.getId().kind() == TaskKind.AGGREGATE
+        && context.getRouter().listCandidates(context.getId()).stream()
+            .anyMatch(progress.silentPartialTasks()::contains);
   }
 
   private int getWindowBytes() {

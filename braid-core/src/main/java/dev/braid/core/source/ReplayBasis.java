@@ -4,6 +4,7 @@ import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.routing.HotSetHistory;
 import dev.braid.core.task.TaskContext;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,6 +34,7 @@ public record ReplayBasis(
             false,
             false,
             TruncationStatus.CHECKING,
+            List.of(),
             0,
             Map.of()),
         UNKNOWN_TRIM_OFFSET,

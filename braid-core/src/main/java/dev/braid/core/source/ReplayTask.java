@@ -253,6 +253,7 @@ public final class ReplayTask implements Backfill.Listener {
         /* isCurrent= */ true,
         /* hasBacklog= */ false,
         evidence.getStatus(),
+        evidence.listSilentPartialTasks(),
         replayNumber,
         last.eventTimes());
   }

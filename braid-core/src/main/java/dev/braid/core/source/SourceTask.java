@@ -30,6 +30,7 @@ import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -721,6 +722,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
         exactHead.isPresent() ? TruncationStatus.EXCLUDED : evidence.getStatus(),
+        exactHead.isPresent() ? List.of() : evidence.listSilentPartialTasks(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }

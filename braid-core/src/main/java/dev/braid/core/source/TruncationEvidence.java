@@ -8,7 +8,9 @@ import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
@@ -52,6 +54,22 @@ final class TruncationEvidence {
 
   TruncationStatus getStatus() {
     return status;
+  }
+
+  /** Their owners keep waiting, because such a task may run and know of lost records. */
+  List<TaskId> listSilentPartialTasks() {
+    if (!status.isPossible()) {
+      return List.of();
+    }
+    List<TaskId> tasks = new ArrayList<>();
+    for (int receiver = knownReceivers.nextClearBit(0);
+        receiver < index.size();
+        receiver = knownReceivers.nextClearBit(receiver + 1)) {
+      if (!index.isAggregate(receiver)) {
+        tasks.add(index.getTask(receiver));
+      }
+    }
+    return tasks;
   }
 
   TruncationCheck getHighestCursor() {

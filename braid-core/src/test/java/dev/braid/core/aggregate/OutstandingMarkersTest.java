@@ -44,7 +44,7 @@ class OutstandingMarkersTest {
   void checkpointWithoutMarkersMarksAllKeysWhereAnyMayHaveBeenSplit() {
     markers.markEarlierInput(new long[] {5000, 2048}, TOPOLOGY);
     SnapshotBarrier barrier = new SnapshotBarrier(2, /* isFirstEpoch= */ false);
-    barrier.passHeads(markers, /* mayBeTruncated= */ false);
+    barrier.passHeads(markers);
 
     assertThat(markers.captureMarkers().entriesByCandidate())
         .containsExactly(

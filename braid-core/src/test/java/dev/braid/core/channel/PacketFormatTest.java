@@ -25,7 +25,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0703613a31020107800608280512040100010200060800090a0a06016b020081d8040500080f0506");
+            "0703613a3102010780060c280512040100010181d8040200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -38,7 +38,17 @@ class PacketFormatTest {
     assertThat(messages).extracting(Message::origin).containsOnly(ORIGIN);
     assertThat(SourceProgress.decode(messages.get(1).header().fields()))
         .isEqualTo(
-            new SourceProgress(20, 5, 18, 4, true, false, TruncationStatus.POSSIBLE, 2, Map.of()));
+            new SourceProgress(
+                20,
+                5,
+                18,
+                4,
+                true,
+                false,
+                TruncationStatus.POSSIBLE,
+                List.of(SECOND_TARGET),
+                2,
+                Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
 
@@ -100,7 +110,17 @@ class PacketFormatTest {
             MessageType.DELTA_FRAME,
             7,
             TaskId.ofSource(3),
-            new SourceProgress(20, 5, 18, 4, true, false, TruncationStatus.POSSIBLE, 2, Map.of())
+            new SourceProgress(
+                    20,
+                    5,
+                    18,
+                    4,
+                    true,
+                    false,
+                    TruncationStatus.POSSIBLE,
+                    List.of(SECOND_TARGET),
+                    2,
+                    Map.of())
                 .encode());
     Outbox outbox = new Outbox(ORIGIN);
     outbox.addMessage(

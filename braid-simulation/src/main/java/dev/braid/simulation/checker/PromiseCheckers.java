@@ -21,6 +21,7 @@ public final class PromiseCheckers {
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
   private final FinalCheckpointChecker finalCheckpoint = new FinalCheckpointChecker();
   private final FencingChecker fencing = new FencingChecker();
+  private final UnrecordedLosses unrecordedLosses = new UnrecordedLosses();
   private final DelayBounds delayBounds;
   private final RevocationChecker revocation;
   private @Nullable IsolationChecker isolation;
@@ -81,8 +82,13 @@ public final class PromiseCheckers {
       return;
     }
 
-    neverWrong.checkObservation(observation);
-    forwardOnly.checkObservation(observation);
+    if (unrecordedLosses.affectsKey(observation.key())) {
+      UnrecordedLosses.relabelViolation(() -> forwardOnly.checkObservation(observation));
+      neverWrong.checkObservation(observation);
+    } else {
+      neverWrong.checkObservation(observation);
+      forwardOnly.checkObservation(observation);
+    }
     finalCheckpoint.recordObservation(observation);
     if (!observation.key().getLostEvents().isEmpty()) {
       // The checkers of delays would wait for the lost events.
@@ -107,6 +113,10 @@ public final class PromiseCheckers {
   /** Declares that the update with the late sinks has been answered with success. */
   public void recordUpdateSuccess() {
     lateSinks.recordUpdateSuccess(context.getNanos());
+  }
+
+  public UnrecordedLosses getUnrecordedLosses() {
+    return unrecordedLosses;
   }
 
   public DelayBounds getDelayBounds() {
