@@ -26,3 +26,28 @@ No further fix was attempted. Believing one of two brokers without the controlle
 
 **The fix was removed.** A majority of brokers [allowed wrong answers](../kafka-end-offsets.md#the-controllers-confirmation), so the delay is back with any number of brokers.
 The test is now `majorityOfBrokersConfirmsNoOffsetsWithoutTheController`.
+
+## The broker's forwarding channel
+
+`NodeToControllerRequestThread` (bytecode of 4.4.0) explains the duration. Each broker caches the controller's address from its start on, and forgets it only after
+a disconnection or `NOT_CONTROLLER`. It has one request in flight, with `controller.socket.timeout.ms` (30 s). So no timeout or retry in Braid shortens the wait at
+that broker, and the first request through any other broker goes to the old controller too. A broker without an open connection gives up after
+`socket.connection.setup.timeout.ms` (10 s), but only if the controller's kernel is silent as well. Controllers close connections that were idle for 10 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Take a rising applied offset as proof of current metadata | Unsafe. A lagging broker applies old records at the same pace. |
+| Ask the controllers directly | Their listener is usually closed to clients, and has other credentials. |
+| **Ask through other brokers after 500 ms** | Built. The high watermark is valid from any broker of the cluster, and the leader must still have applied it. |
+| **`controller.socket.timeout.ms=9000`** | Braid's own brokers get it if there are several, and the manual recommends it. A lower value gains nothing, since Kafka fences a broker only after 9 s. |
+
+These are single runs of the script, with the seconds for which `complete_through` stayed stale after Kafka acknowledged writes again.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The controller is paused, default settings | 19.6 | 20.2 |
+| The same with `--socket-timeout` | Not run | 1.0 |
+| `--unreachable`, while the other broker still has its connection from the setup | 21.2 | 19.8 |
+| `--unreachable`, after that idle connection was closed (`connections.max.idle.ms=8000`) | 20.6 | 2.1 |
+
+With default brokers, a paused controller thus still costs 20 s, and no safe fix in Braid is known.

@@ -51,6 +51,11 @@ final class BrokerSettings {
     settings.setProperty("socket.receive.buffer.bytes", "-1");
     settings.setProperty("replica.socket.receive.buffer.bytes", "-1");
     settings.setProperty("log.segment.delete.delay.ms", "1000");
+    if (cluster.size() > 1) {
+      // A broker forwards nothing for this long after the active controller has gone silent. The
+      // value equals broker.session.timeout.ms, which Kafka's own failover takes.
+      settings.setProperty("controller.socket.timeout.ms", "9000");
+    }
     return settings;
   }
 

@@ -35,12 +35,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.cache.Cache;
 import org.apache.kafka.common.cache.LRUCache;
-import org.apache.kafka.common.requests.ApiVersionsRequest;
-import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's connections to Kafka, which all of its tasks share. It is thread-safe. */
@@ -121,10 +118,9 @@ public final class KafkaConnectors implements AutoCloseable {
   }
 
   /**
-   * Runs {@code onAnswer}, on any thread, if one of a few brokers answers a request. Without an
-   * earlier {@link #warmUp} of a job that uses {@code bootstrapServers}, it sends none. A quota can
-   * delay the request by seconds, so a recent throttled response counts too, and {@code onAnswer}
-   * may then run more than once.
+   * Runs {@code onAnswer}, on any thread, if a broker answers a request. Without an earlier {@link
+   * #warmUp} of a job that uses {@code bootstrapServers}, it sends none. A quota can delay the
+   * request by seconds, so a recent throttled response counts too.
    */
   public void probeBrokers(String bootstrapServers, Runnable onAnswer) {
     ClientThread thread = selectThread(bootstrapServers);
@@ -137,17 +133,7 @@ public final class KafkaConnectors implements AutoCloseable {
             // Probes would add requests faster than a throttled class sends them.
             onAnswer.run();
           } else if (client != null) {
-            Futures.ignoreOutcome(
-                client
-                    .metadata()
-                    .queryBrokers(
-                        broker -> {
-                          if (thread.hasRecentThrottledResponse(broker)) {
-                            onAnswer.run();
-                          }
-                          return requestVersions(thread, broker);
-                        })
-                    .thenRun(onAnswer));
+            Futures.ignoreOutcome(client.metadata().probeBrokers().thenRun(onAnswer));
           }
         });
   }
@@ -209,15 +195,6 @@ public final class KafkaConnectors implements AutoCloseable {
 
   private ClientThread selectThread(String bootstrapServers) {
     return selectScheduler(bootstrapServers).getThread();
-  }
-
-  private static CompletableFuture<ApiVersionsResponse> requestVersions(
-      ClientThread thread, Node broker) {
-    return thread.sendRequest(
-        broker,
-        new ApiVersionsRequest.Builder(),
-        ApiVersionsResponse.class,
-        ClientThread.REQUEST_TIMEOUT_MILLIS);
   }
 
   private synchronized @Nullable TopicClient findClient(String bootstrapServers) {

@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
@@ -52,6 +54,11 @@ public final class FakeBroker implements AutoCloseable {
 
   public final Node node;
   public final List<Node> liveBrokers = new CopyOnWriteArrayList<>();
+  public final AtomicInteger acceptedCount = new AtomicInteger();
+
+  /** No response leaves until this has completed, as if the broker were paused. */
+  public volatile CompletableFuture<?> resumption = CompletableFuture.completedFuture(null);
+
   public volatile String clusterId = CLUSTER_ID;
   public volatile Uuid topicId = TOPIC_ID;
   public volatile int partitionCount = 1;
@@ -91,6 +98,11 @@ public final class FakeBroker implements AutoCloseable {
         thread, new TopicReference(ClientThread.formatAddress(node), TOPIC, TOPIC_ID));
   }
 
+  /** Refuses new connections, and keeps serving the open ones. */
+  public void stopAccepting() throws IOException {
+    server.close();
+  }
+
   @Override
   public void close() throws IOException {
     server.close();
@@ -99,6 +111,7 @@ public final class FakeBroker implements AutoCloseable {
 
   private void serveNextConnection() {
     try (Socket socket = server.accept()) {
+      acceptedCount.incrementAndGet();
       threads.execute(this::serveNextConnection);
       DataInputStream input = new DataInputStream(socket.getInputStream());
       while (true) {
@@ -112,6 +125,7 @@ public final class FakeBroker implements AutoCloseable {
                 Objects.requireNonNull(responses.get(header.apiKey())).call(),
                 header.apiVersion());
         Thread.sleep(responseDelayMillis);
+        resumption.get();
         int length = response.remaining();
         socket
             .getOutputStream()

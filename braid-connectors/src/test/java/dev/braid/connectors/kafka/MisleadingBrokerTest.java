@@ -25,6 +25,7 @@ import dev.braid.core.connector.InputStall;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -228,6 +230,44 @@ class MisleadingBrokerTest {
 
       setMetadataLag(stale, 0);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+    }
+  }
+
+  @Test
+  void anotherBrokerSuppliesTheHighWatermarkWhileTheLeaderForwardsNothing() throws Exception {
+    try (FakeBroker leader = new FakeBroker(0);
+        FakeBroker other = new FakeBroker(1)) {
+      leader.setResponse(ApiKeys.DESCRIBE_QUORUM, () -> new CompletableFuture<ApiMessage>().get());
+      AtomicInteger answerCount = setMetadataLag(other, 1);
+      InputPartition input = openPartitionOfTwoBrokers(leader, other);
+
+      waitUntil(
+          () -> {
+            assertThat(retryUntilResult(input::requestOffsets).isPartitionCountCurrent()).isFalse();
+            return answerCount.get() > 1;
+          });
+
+      setMetadataLag(other, 0);
+      waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
+    }
+  }
+
+  @Test
+  void repeatedProbesUseOneBrokerUntilItFails() throws Exception {
+    try (FakeBroker first = new FakeBroker(0);
+        FakeBroker second = new FakeBroker(1)) {
+      first.liveBrokers.add(second.node);
+      second.liveBrokers.add(first.node);
+      TopicClient client = first.createClient(thread);
+      thread.submitOperation(() -> client.metadata().probeBrokers()).get();
+      thread.submitOperation(() -> client.metadata().refreshLeaders()).get();
+
+      assertThat(thread.submitOperation(() -> client.metadata().probeBrokers()).get())
+          .isEqualTo(thread.submitOperation(() -> client.metadata().probeBrokers()).get());
+
+      makeUnreachable(first);
+      assertThat(thread.submitOperation(() -> client.metadata().probeBrokers()).get())
+          .isEqualTo(second.node);
     }
   }
 

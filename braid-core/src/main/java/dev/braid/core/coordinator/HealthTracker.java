@@ -164,7 +164,8 @@ final class HealthTracker {
 
   private boolean isMissedByAll(ExternalService service) {
     return recentSessions.values().stream()
-        .allMatch(session -> session.getHealth().isCutOffFrom(service));
+        .map(SessionHealth::getHealth)
+        .allMatch(health -> !health.probesService(service) || health.isCutOffFrom(service));
   }
 
   private List<WorkerSession> omitSessions(List<WorkerSession> workers, Admission admission) {

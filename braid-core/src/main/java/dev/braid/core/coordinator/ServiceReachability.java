@@ -46,7 +46,11 @@ final class ServiceReachability {
               reports.stream()
                   .filter(report -> report.silence().isOverdue())
                   .forEach(report -> verdict.excludedSessions().add(report.session().id));
-              boolean isServiceSlow = 2 * countRecentSilences(service, nowNanos) > sessions.size();
+              long probingCount =
+                  sessions.values().stream()
+                      .filter(session -> session.getHealth().probesService(service))
+                      .count();
+              boolean isServiceSlow = 2 * countRecentSilences(service, nowNanos) > probingCount;
               revokeDependentSessions(
                   verdict, state, service, confirmCuts(reports, isServiceSlow, nowNanos));
             });
@@ -94,7 +98,8 @@ final class ServiceReachability {
   /** Returns whether {@code session} shows that tasks could reach {@code service} elsewhere. */
   private static boolean provesReachability(
       SessionHealth session, ExternalService service, ClusterState state) {
-    return !session.getHealth().isStarved(service.kind().getThread())
+    return session.getHealth().probesService(service)
+        && !session.getHealth().isStarved(service.kind().getThread())
         && !isReporting(session, service)
         && !Objects.requireNonNull(state.findSession(session.id)).isDraining();
   }

@@ -6,6 +6,7 @@ import dev.braid.core.health.WorkerHealth.SilentService;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.WorkerSession;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,12 @@ import java.util.Set;
  * Measures a worker's {@link WorkerHealth}. It runs on the heartbeat thread, except where noted.
  */
 public final class HealthMonitor {
+  /**
+   * This many workers probe Kafka even without a source or sink. They show whether a silence is an
+   * outage of Kafka or a cut. See journal/kafka-connections.md.
+   */
+  public static final int KAFKA_SAMPLE_SIZE = 32;
+
   private final HealthProber prober;
   private final Map<WorkerThread, ThreadMonitor> threads;
   private final LinkMonitor links;
@@ -22,6 +29,7 @@ public final class HealthMonitor {
   private final Quarantine quarantine;
   private WorkerHealth health = WorkerHealth.NORMAL;
   private long stateVersion;
+  private boolean isInKafkaSample;
   private int initiallyProbedSession = WorkerSession.NONE;
 
   /** The sessions that have tasks, while this worker must prove that it reaches them. */
@@ -53,14 +61,17 @@ public final class HealthMonitor {
    * Sends the probes that are due, and returns the health for the next heartbeat.
    *
    * @param ownSession {@link WorkerSession#NONE} while the worker has no session
+   * @param hasKafkaTask whether a source or a sink task is placed on the worker
    */
-  public WorkerHealth runRound(ClusterState state, int ownSession) {
+  public WorkerHealth runRound(ClusterState state, int ownSession, boolean hasKafkaTask) {
     threads.values().forEach(ThreadMonitor::runRound);
     if (state.getVersion() != stateVersion) {
       handleState(state, ownSession);
     }
     links.runRound(requiredSessions);
-    List<SilentService> silentServices = services.probeServices(health.isStarved());
+    boolean probesKafka =
+        hasKafkaTask || isInKafkaSample || quarantine.getAdmission() != Admission.ADMITTED;
+    List<SilentService> silentServices = services.probeServices(health.isStarved(), probesKafka);
     if (quarantine.getAdmission() == Admission.ADMITTED) {
       requiredSessions = Set.of();
     } else if (requiredSessions.contains(ownSession)) {
@@ -77,8 +88,17 @@ public final class HealthMonitor {
             links.computeRoundTripMillis(),
             links.countLinks(),
             links.listSilentPeers(),
+            probesKafka,
             silentServices);
     return health;
+  }
+
+  /** Ranks sessions by hash, so that the sample is stable and independent of the start order. */
+  private static long countLowerHashes(ClusterState state, int ownSession) {
+    int ownHash = HashCommon.murmurHash3(ownSession);
+    return state.getSessions().stream()
+        .filter(session -> !session.isRevoked() && HashCommon.murmurHash3(session.id()) < ownHash)
+        .count();
   }
 
   private ThreadMonitor getMonitor(WorkerThread thread) {
@@ -90,6 +110,7 @@ public final class HealthMonitor {
     stateVersion = state.getVersion();
     List<JobPlacement> jobs = state.listRunningJobs();
     services.handleJobs(jobs);
+    isInKafkaSample = countLowerHashes(state, ownSession) < KAFKA_SAMPLE_SIZE;
     links.handleSessions(jobs.isEmpty() ? List.of() : state.listActiveSessions());
     if (quarantine.getAdmission() != Admission.ADMITTED) {
       requiredSessions = state.countTasksBySession().keySet();

@@ -16,14 +16,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Probes the object store and the running jobs' Kafka clusters, whether or not a task here needs
- * them. So a worker that does not report a service as silent is evidence that the service is up.
+ * Probes the object store and the running jobs' Kafka clusters. A worker that probes a service and
+ * does not report it as silent is evidence that the service is up.
  */
 final class ServiceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ServiceMonitor.class);
 
   /** A new JVM delays the first answer by seconds, so the silence starts this much later. */
   private static final long FIRST_ANSWER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The first probe after a suspension needs a new connection. */
+  private static final long RECONNECTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Clock clock;
   private final HealthProber prober;
@@ -47,9 +50,13 @@ final class ServiceMonitor {
   }
 
   /** Sends the probes that are due, and returns the services that have not answered lately. */
-  List<SilentService> probeServices(boolean isStarved) {
+  List<SilentService> probeServices(boolean isStarved, boolean probesKafka) {
     List<SilentService> silentServices = new ArrayList<>();
     for (Probe probe : probes.values()) {
+      if (!probesKafka && probe.service.kind() == ExternalService.Kind.KAFKA) {
+        probe.suspendProbing();
+        continue;
+      }
       probe.maybeSendRequest();
       probe.checkSilence(isStarved).ifPresent(silentServices::add);
     }
@@ -82,6 +89,15 @@ final class ServiceMonitor {
       this.service = service;
       thread = threads.apply(service.kind().getThread());
       answerRunningNanos = thread.getRunningNanos();
+    }
+
+    /** The first answer is still requested, so that a later task needs no time for it. */
+    void suspendProbing() {
+      if (!hasEverAnswered) {
+        maybeSendRequest();
+      }
+      reportNanos = 0;
+      answerRunningNanos = thread.getRunningNanos() + RECONNECTION_NANOS;
     }
 
     /** A request may hang, so the next one does not wait for it. */

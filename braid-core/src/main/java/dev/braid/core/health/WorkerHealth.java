@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param lagMillis how long work has lately waited for each thread
  * @param roundTripMillis the median round trip to other workers
  * @param linkCount the number of other workers that this one monitors
+ * @param probesKafka whether {@code silentServices} covers the Kafka clusters
  */
 public record WorkerHealth(
     Admission admission,
@@ -23,13 +24,21 @@ public record WorkerHealth(
     int roundTripMillis,
     int linkCount,
     List<SilentPeer> silentPeers,
+    boolean probesKafka,
     List<SilentService> silentServices) {
   public static final int STARVED_STOLEN_PERCENT = 50;
 
   /** The health of a worker that has nothing to report. */
   public static final WorkerHealth NORMAL =
       new WorkerHealth(
-          Admission.ADMITTED, WorkerThread.createMap(thread -> 0), 0, 0, 0, List.of(), List.of());
+          Admission.ADMITTED,
+          WorkerThread.createMap(thread -> 0),
+          0,
+          0,
+          0,
+          List.of(),
+          true,
+          List.of());
 
   private static final int STARVED_LAG_MILLIS = 400;
 
@@ -85,6 +94,10 @@ public record WorkerHealth(
     return isStarvedAtLag(getMaxLagMillis());
   }
 
+  public boolean probesService(ExternalService service) {
+    return probesKafka || service.kind() != ExternalService.Kind.KAFKA;
+  }
+
   /** Returns whether {@code service} has been silent for its cut timeout. */
   public boolean isCutOffFrom(ExternalService service) {
     return silentServices.stream()
@@ -110,6 +123,7 @@ public record WorkerHealth(
           output.writeVarLong(peer.silenceMillis());
           output.writeBoolean(peer.isUsed());
         });
+    writer.writeBoolean(probesKafka);
     FieldCodec.writeList(
         writer,
         silentServices,
@@ -130,6 +144,7 @@ public record WorkerHealth(
         FieldCodec.readList(
             reader,
             input -> new SilentPeer(input.readVarInt(), input.readVarInt(), input.readBoolean())),
+        reader.readBoolean(),
         FieldCodec.readList(reader, WorkerHealth::readSilentService));
   }
 

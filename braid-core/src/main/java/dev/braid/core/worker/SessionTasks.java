@@ -8,6 +8,7 @@ import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobState;
@@ -79,6 +80,13 @@ final class SessionTasks {
         tasks.put(placement.getKey(), new LocalTask(placement));
       }
     }
+  }
+
+  /** Returns whether a source or a sink task is placed on this session. */
+  boolean hasKafkaTask() {
+    return tasks.values().stream()
+        .map(task -> task.placement.task().kind())
+        .anyMatch(kind -> kind == TaskKind.SOURCE || kind == TaskKind.SINK);
   }
 
   EarlySuccessorTable getEarlySuccessors() {

@@ -251,7 +251,10 @@ public final class WorkerAgent {
     if (now >= nextHeartbeatNanos) {
       nextHeartbeatNanos = now + environment.settings().heartbeatIntervalNanos();
       WorkerHealth measuredHealth =
-          health.runRound(state, current == null ? WorkerSession.NONE : current.id());
+          health.runRound(
+              state,
+              current == null ? WorkerSession.NONE : current.id(),
+              current != null && current.tasks().hasKafkaTask());
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
       } else {

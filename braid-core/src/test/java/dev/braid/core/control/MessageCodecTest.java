@@ -98,6 +98,7 @@ class MessageCodecTest {
                 6,
                 7,
                 List.of(new WorkerHealth.SilentPeer(8, 900, true)),
+                true,
                 List.of(
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(

@@ -23,6 +23,7 @@ final class TestProber implements HealthProber {
   int stolenPercent;
   int peerProbeCount;
   int serviceProbeCount;
+  int kafkaProbeCount;
 
   private final TestWorker worker;
   private final TestCluster cluster;
@@ -35,6 +36,7 @@ final class TestProber implements HealthProber {
   @Override
   public void probeService(ExternalService service, Runnable onAnswer) {
     serviceProbeCount++;
+    kafkaProbeCount += service.kind() == ExternalService.Kind.KAFKA ? 1 : 0;
     if (!unreachableServices.contains(service.kind())) {
       worker.submitAction(getLagNanos(service.kind().getThread()), onAnswer);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
@@ -26,13 +27,23 @@ import org.jspecify.annotations.Nullable;
  * The connections to one broker, and the requests that wait for one. A connection carries one
  * request at a time, of any {@link RequestClass}. Connections are opened on demand, and if the
  * broker refuses one, the requests share those that it has accepted.
+ *
+ * <p>A broker may limit the rate at which it accepts connections, and counts those that were closed
+ * in its queue. So a silent broker's connections stay open, and it gets one new one at a time. See
+ * journal/kafka-connections.md.
  */
 final class BrokerConnections {
   static final long MAX_IDLE_MILLIS = 300_000;
-  private static final long RECONNECT_DELAY_MILLIS = 500;
+  private static final long MIN_RECONNECT_DELAY_MILLIS = 250;
 
-  /** The network client has no timeout for the TLS and SASL handshakes. */
-  private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+  /** Covers the broker's accept queue, TLS, SASL and the exchange of API versions. */
+  private static final long MIN_HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+
+  /** Each of those two doubles at most this often, with consecutive failures. */
+  private static final int MAX_DOUBLING_COUNT = 2;
+
+  /** How long a connection stays open after its request's timeout, while the broker is silent. */
+  private static final long LATE_RESPONSE_TIMEOUT_MILLIS = 60_000;
 
   /** The longest throttle of a request quota, with a broker's default settings. */
   private static final long RECENT_THROTTLE_MILLIS = 1000;
@@ -63,10 +74,18 @@ final class BrokerConnections {
     boolean hasStartedTransfer;
     long transferredBytes;
     long progressMillis = getNowMillis();
+    long handshakeTimeoutMillis;
+
+    /** While the response to a request that has timed out is due: when to close the connection. */
+    long closeMillis;
 
     Connection(Node node, CompletableFuture<List<InetAddress>> lookup) {
       this.node = node;
       this.lookup = lookup;
+    }
+
+    boolean hasHandshakeTimedOut(long nowMillis) {
+      return nowMillis - progressMillis > handshakeTimeoutMillis;
     }
   }
 
@@ -77,10 +96,19 @@ final class BrokerConnections {
   private final String address;
   private final Supplier<Node> nodeFactory;
   private final List<Connection> connections = new ArrayList<>();
+
+  /** The connections that await the response to a request that has timed out. */
+  private final List<Connection> stalledConnections = new ArrayList<>();
+
   private final Set<Request> queuedRequests = new LinkedHashSet<>();
   private final Map<RequestClass, ClassState> classStates = new EnumMap<>(RequestClass.class);
   private final Set<InetAddress> failedIpAddresses = new HashSet<>();
   private long reconnectMillis;
+
+  // These count the rounds of failures since a connection was last established.
+  private int connectFailureCount;
+  private int handshakeTimeoutCount;
+
   private long lastSubmissionMillis;
   private long throttledResponseMillis = Long.MIN_VALUE;
 
@@ -122,6 +150,7 @@ final class BrokerConnections {
 
   boolean isUnused() {
     return connections.isEmpty()
+        && stalledConnections.isEmpty()
         && queuedRequests.isEmpty()
         && getNowMillis() - lastSubmissionMillis > MAX_IDLE_MILLIS;
   }
@@ -136,7 +165,7 @@ final class BrokerConnections {
     long nowMillis = getNowMillis();
     ArrayDeque<Connection> idleConnections = pollConnections(nowMillis);
     classStates.values().forEach(state -> state.connectingCount = 0);
-    long missingCount = -connections.stream().filter(open -> !open.isEstablished).count();
+    long requiredCount = 0;
     for (Iterator<Request> requests = queuedRequests.iterator(); requests.hasNext(); ) {
       Request request = requests.next();
       ClassState state = getClassState(request);
@@ -147,14 +176,18 @@ final class BrokerConnections {
       }
       if (idleConnections.isEmpty()) {
         state.connectingCount++;
-        missingCount++;
+        requiredCount++;
       } else {
         requests.remove();
         transmitRequest(idleConnections.remove(), request, nowMillis);
       }
     }
     if (nowMillis >= reconnectMillis) {
-      for (; missingCount > 0; missingCount--) {
+      if (lastFailure != null || connectFailureCount > 0) {
+        requiredCount = Math.min(requiredCount, 1);
+      }
+      long openingCount = connections.stream().filter(open -> !open.isEstablished).count();
+      for (; openingCount < requiredCount; openingCount++) {
         openConnection();
       }
     } else if (connections.isEmpty() && lastFailure != null) {
@@ -187,7 +220,15 @@ final class BrokerConnections {
         }
         connection.hasStartedTransfer = true;
       } else if (nowMillis - connection.progressMillis > request.timeoutMillis()) {
-        abortConnection(connection, createTimeoutFailure(request));
+        detachRequest(connection, createTimeoutFailure(request));
+        connections.remove(connection);
+        connection.closeMillis = nowMillis + LATE_RESPONSE_TIMEOUT_MILLIS;
+        stalledConnections.add(connection);
+      }
+    }
+    for (Connection connection : List.copyOf(stalledConnections)) {
+      if (nowMillis >= connection.closeMillis) {
+        closeConnection(connection);
       }
     }
     for (Iterator<Request> requests = queuedRequests.iterator(); requests.hasNext(); ) {
@@ -205,6 +246,7 @@ final class BrokerConnections {
   /** Closes all connections, and fails the requests in flight. */
   void abortConnections(Exception failure) {
     List.copyOf(connections).forEach(connection -> abortConnection(connection, failure));
+    List.copyOf(stalledConnections).forEach(this::closeConnection);
   }
 
   /** Removes the connections that have closed or failed to open, and returns the idle ones. */
@@ -218,7 +260,11 @@ final class BrokerConnections {
         connectSocket(connection, nowMillis);
       }
       if (network.isReady(connection.node, nowMillis)) {
-        connection.isEstablished = true;
+        if (!connection.isEstablished) {
+          connection.isEstablished = true;
+          connectFailureCount = 0;
+          handshakeTimeoutCount = 0;
+        }
         idleConnections.add(connection);
       } else if (connection.isEstablished) {
         if (network.connectionFailed(connection.node)) {
@@ -226,9 +272,13 @@ final class BrokerConnections {
         }
       } else if (network.connectionFailed(connection.node)
           || (connection.lookup.isDone() && connection.lookup.join().isEmpty())
-          || nowMillis - connection.progressMillis > HANDSHAKE_TIMEOUT_MILLIS) {
+          || connection.hasHandshakeTimedOut(nowMillis)) {
         Exception refusal = network.authenticationException(connection.node);
-        reconnectMillis = nowMillis + RECONNECT_DELAY_MILLIS;
+        if (nowMillis >= reconnectMillis) {
+          reconnectMillis =
+              nowMillis + computeBackoffMillis(MIN_RECONNECT_DELAY_MILLIS, connectFailureCount++);
+          handshakeTimeoutCount += connection.hasHandshakeTimedOut(nowMillis) ? 1 : 0;
+        }
         abortConnection(
             connection,
             refusal != null
@@ -239,9 +289,17 @@ final class BrokerConnections {
     return idleConnections;
   }
 
+  /** Adds up to half as jitter, so that the workers do not reconnect together. */
+  private static long computeBackoffMillis(long minMillis, int failureCount) {
+    long millis = minMillis << Math.min(failureCount, MAX_DOUBLING_COUNT);
+    return millis + ThreadLocalRandom.current().nextLong(millis / 2);
+  }
+
   private void openConnection() {
     Node node = nodeFactory.get();
     Connection connection = new Connection(node, resolver.lookUpHost(node.host()));
+    connection.handshakeTimeoutMillis =
+        computeBackoffMillis(MIN_HANDSHAKE_TIMEOUT_MILLIS, handshakeTimeoutCount);
     connections.add(connection);
     Futures.ignoreOutcome(
         connection.lookup.thenRunAsync(() -> pollConnections(getNowMillis()), thread));
@@ -286,8 +344,16 @@ final class BrokerConnections {
   }
 
   private void handleResponse(Connection connection, ClientResponse response) {
+    if (response.hasResponse()) {
+      // The broker runs, so a connection that stays silent has a fault of its own.
+      long closeMillis = response.receivedTimeMs() + ClientThread.REQUEST_TIMEOUT_MILLIS;
+      for (Connection stalled : stalledConnections) {
+        stalled.closeMillis = Math.min(stalled.closeMillis, closeMillis);
+      }
+    }
     Request request = connection.request;
     if (request == null) {
+      handleLateResponse(connection, response);
       return;
     }
     if (!response.hasResponse()) {
@@ -313,12 +379,29 @@ final class BrokerConnections {
     request.response().complete(response.responseBody());
   }
 
+  /** Discards the response, and makes its connection available again. */
+  private void handleLateResponse(Connection connection, ClientResponse response) {
+    if (!stalledConnections.remove(connection)) {
+      return;
+    }
+    if (response.hasResponse()) {
+      connections.add(connection);
+    } else {
+      closeConnection(connection);
+    }
+  }
+
   private void abortConnection(Connection connection, Exception failure) {
+    closeConnection(connection);
+    detachRequest(connection, failure);
+  }
+
+  /** Records {@code failure}, and fails the connection's request if it has one. */
+  private void detachRequest(Connection connection, Exception failure) {
     lastFailure = failure;
     if (connection.ipAddress != null) {
       failedIpAddresses.add(connection.ipAddress);
     }
-    closeConnection(connection);
     Request request = connection.request;
     if (request != null) {
       connection.request = null;
@@ -329,6 +412,7 @@ final class BrokerConnections {
 
   private void closeConnection(Connection connection) {
     connections.remove(connection);
+    stalledConnections.remove(connection);
     network.close(connection.node.idString());
   }
 

@@ -214,7 +214,8 @@ public final class ClientThread implements Executor, AutoCloseable {
         /* reconnectBackoffMax= */ 0,
         /* socketSendBuffer= */ Selectable.USE_DEFAULT_BUFFER_SIZE,
         /* socketReceiveBuffer= */ Selectable.USE_DEFAULT_BUFFER_SIZE,
-        /* defaultRequestTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
+        // BrokerConnections limits the exchange of API versions.
+        /* defaultRequestTimeoutMs= */ Integer.MAX_VALUE,
         /* connectionSetupTimeoutMs= */ REQUEST_TIMEOUT_MILLIS,
         /* connectionSetupTimeoutMaxMs= */ REQUEST_TIMEOUT_MILLIS,
         MonotonicTime.INSTANCE,

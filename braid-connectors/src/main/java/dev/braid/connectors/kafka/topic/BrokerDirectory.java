@@ -31,6 +31,7 @@ final class BrokerDirectory {
   private final TopicReference topic;
   private final Map<Integer, Node> brokersById = new HashMap<>();
   private List<Node> liveBrokers = List.of();
+  private @Nullable Node lastRespondent;
 
   BrokerDirectory(ClientThread client, TopicReference topic) {
     this.client = client;
@@ -67,6 +68,34 @@ final class BrokerDirectory {
     candidates.removeIf(broker -> !addresses.add(ClientThread.formatAddress(broker)));
     candidates.sort(Comparator.comparing(client::isFailing));
     return queryGroups(candidates, query);
+  }
+
+  /**
+   * Like {@link #queryBrokers}, but first asks only the broker that has last answered such a query.
+   * A periodic query thus needs one connection.
+   */
+  CompletableFuture<Node> queryLastRespondent(Function<Node, CompletableFuture<?>> query) {
+    Function<Node, CompletableFuture<Node>> respondentQuery =
+        broker -> query.apply(broker).thenApply(answer -> broker);
+    CompletableFuture<Node> respondent =
+        lastRespondent == null
+            ? queryBrokers(respondentQuery)
+            : queryWithFallback(respondentQuery.apply(lastRespondent), respondentQuery);
+    return respondent.thenApply(broker -> lastRespondent = broker);
+  }
+
+  private <T> CompletableFuture<T> queryWithFallback(
+      CompletableFuture<T> firstAnswer, Function<Node, CompletableFuture<T>> query) {
+    return Futures.selectFirstSuccess(
+        List.of(
+            firstAnswer,
+            client
+                .startDelay(NEXT_GROUP_DELAY_NANOS)
+                .thenCompose(
+                    ignored ->
+                        firstAnswer.isDone() && !firstAnswer.isCompletedExceptionally()
+                            ? firstAnswer
+                            : queryBrokers(query))));
   }
 
   private <T> CompletableFuture<T> queryGroups(

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.NotControllerException;
@@ -34,11 +35,21 @@ final class MetadataFreshness {
   /** A healthy broker fetches the metadata log at least every 500 ms. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
 
+  /** How long a broker's forwarded request may take before other brokers forward one too. */
+  private static final long FALLBACK_DELAY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Sends a query to several brokers of the topic's cluster, and yields the first answer. */
+  interface ClusterQuery {
+    CompletableFuture<Long> queryBrokers(Function<Node, CompletableFuture<Long>> query);
+  }
+
   private final ClientThread client;
+  private final ClusterQuery cluster;
   private final Map<Node, QueuedRequest> requests = new HashMap<>();
 
-  MetadataFreshness(ClientThread client) {
+  MetadataFreshness(ClientThread client, ClusterQuery cluster) {
     this.client = client;
+    this.cluster = cluster;
   }
 
   /**
@@ -51,17 +62,35 @@ final class MetadataFreshness {
         .enqueueRequest();
   }
 
+  /**
+   * Any broker can supply the high watermark. One that has a connection to a lost controller
+   * forwards nothing for longer than one that must first connect.
+   */
   private CompletableFuture<Void> requestConfirmation(Node broker) {
+    CompletableFuture<Long> highWatermark = requestHighWatermark(broker);
+    client.scheduleAction(
+        FALLBACK_DELAY_NANOS,
+        () -> {
+          if (!highWatermark.isDone()) {
+            Futures.ignoreOutcome(
+                cluster
+                    .queryBrokers(this::requestHighWatermark)
+                    .thenAccept(highWatermark::complete));
+          }
+        });
+    return highWatermark.thenCompose(
+        offset ->
+            Retry.repeatAttempt(
+                client, CATCH_UP_TIMEOUT, () -> checkAppliedOffset(broker, offset)));
+  }
+
+  private CompletableFuture<Long> requestHighWatermark(Node broker) {
     DescribeQuorumRequest.Builder request =
         new DescribeQuorumRequest.Builder(
             DescribeQuorumRequest.singletonRequest(Topic.CLUSTER_METADATA_TOPIC_PARTITION));
     return client
         .sendRequest(broker, request, DescribeQuorumResponse.class, REQUEST_TIMEOUT_MILLIS)
-        .thenApply(MetadataFreshness::readHighWatermark)
-        .thenCompose(
-            highWatermark ->
-                Retry.repeatAttempt(
-                    client, CATCH_UP_TIMEOUT, () -> checkAppliedOffset(broker, highWatermark)));
+        .thenApply(MetadataFreshness::readHighWatermark);
   }
 
   private static long readHighWatermark(DescribeQuorumResponse response) {

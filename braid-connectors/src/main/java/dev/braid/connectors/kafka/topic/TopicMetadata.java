@@ -62,7 +62,7 @@ public final class TopicMetadata {
     this.topic = topic;
     this.identity = new TopicIdentity(topic);
     this.brokers = new BrokerDirectory(client, topic);
-    this.freshness = new MetadataFreshness(client);
+    this.freshness = new MetadataFreshness(client, this::queryBrokers);
     this.leaders = new CachedRequest<>(this::requestLeaders);
     this.settings = new CachedRequest<>(() -> queryBrokers(this::describeSettings));
   }
@@ -137,6 +137,11 @@ public final class TopicMetadata {
           CompletableFuture<T> answer = query.apply(broker);
           return requestMetadata(broker, List.of()).thenCompose(ignored -> answer);
         });
+  }
+
+  /** Yields a broker of the topic's cluster that has answered. It normally sends one request. */
+  public CompletableFuture<Node> probeBrokers() {
+    return brokers.queryLastRespondent(broker -> requestMetadata(broker, List.of()));
   }
 
   /** Returns the brokers that the last response has listed. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.connectors.kafka.FakeBroker;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.provider.FileConfigProvider;
@@ -64,6 +66,52 @@ class ClientThreadTest {
       connection.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
 
       assertRetriableFailure(response);
+    }
+  }
+
+  @Test
+  void pausedBrokerGetsOneNewConnection() throws Exception {
+    try (FakeBroker broker = new FakeBroker(0)) {
+      sendRequest(broker.node, 30_000).get();
+      CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+      broker.resumption = resumption;
+
+      assertRetriableFailure(sendRequest(broker.node, 1000));
+      for (int round = 0; round < 5; round++) {
+        Stream.generate(() -> sendRequest(broker.node, 1000))
+            .limit(3)
+            .toList()
+            .forEach(ClientThreadTest::assertRetriableFailure);
+      }
+      assertThat(broker.acceptedCount).hasValue(2);
+
+      resumption.complete(true);
+      sendRequest(broker.node, 30_000).get();
+      assertThat(broker.acceptedCount).hasValue(2);
+    }
+  }
+
+  @Test
+  void connectionIsReusedAfterALateResponse() throws Exception {
+    try (FakeBroker broker = new FakeBroker(0)) {
+      sendRequest(broker.node, 30_000).get();
+      CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+      broker.resumption = resumption;
+      assertRetriableFailure(sendRequest(broker.node, 1000));
+      broker.stopAccepting();
+      broker.clusterId = "later-response";
+
+      resumption.complete(true);
+
+      assertThat(
+              client
+                  .submitOperation(
+                      () ->
+                          Retry.repeatAttempt(
+                              client, Duration.ofSeconds(30), () -> sendRequest(broker.node, 1000)))
+                  .get()
+                  .clusterId())
+          .isEqualTo("later-response");
     }
   }
 
@@ -133,11 +181,14 @@ class ClientThreadTest {
   }
 
   private CompletableFuture<MetadataResponse> sendRequest(String host) {
-    Node node = new Node(0, host, server.getLocalPort());
+    return sendRequest(new Node(0, host, server.getLocalPort()), 1000);
+  }
+
+  private CompletableFuture<MetadataResponse> sendRequest(Node node, int timeoutMillis) {
     return client.submitOperation(
         () ->
             client.sendRequest(
-                node, MetadataRequest.Builder.allTopics(), MetadataResponse.class, 1000));
+                node, MetadataRequest.Builder.allTopics(), MetadataResponse.class, timeoutMillis));
   }
 
   private static void assertRetriableFailure(CompletableFuture<?> response) {
