@@ -308,3 +308,12 @@ No second reader has checked these yet.
 | `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` | They request backups before they wait for the deletion of all input. |
 | `SeedRunTest` | It runs 200 damage seeds in place of 100, which no longer reached a skip of unreadable records. |
 | Reproductions that copied a task's objects by hand | Ten are deleted with that procedure. `BackupIT` restores backups on real processes, and `BackupScheduleTest` and `CorruptionTest` keep their schedules. |
+
+## Truncations at any offset, and the fence after an upgrade
+
+- Random truncations now start at any offset, which adds cases. Only the added ones can end as the [known loss without evidence](bugs/input-truncation-lowers-versions.md#the-simulation).
+- `RepairOutcomes.runUntilSinkFindsLoss` dropped all read replies. It now checks those of the owner with a lower row, during its wait for the sink.
+- `input-truncation.pml` lets the partial task run during an election, and also asserts its cursor. `ANY_OWNER_SURVIVES` now stands for a second owner, because the modelled one no longer passes its barrier before its partial task is checked.
+- `StoredSampleIT`, `StoredGapIT` and `ResultTopicUpgradeIT` run `braid cluster fence`, the new upgrade step. Their assertions are unchanged.
+- Two tests of `StopOutcomeIT` compare the committed offset without its metadata, which is no longer empty.
+- `upgrade/second-cluster-displaces-earlier-release --other-secret` required that the second coordinator exits. It now requires that the second cluster runs no task, and names the cause.

@@ -42,6 +42,8 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | Nodes that get SIGTERM while their JVMs start exit with 143 | `upgrade/starting-cluster-reports-complete-stop --jvm-start`. A complete stop now exits with 0. The script was not run after the fix. |
 | A coordinator's stop reuses the outcome of the last worker's stop | `ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows`. A completed cancellation keeps its own outcome. |
 | A copy of an earlier release's store seals windows before its take-over | `ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified`, fixed after the audit |
+| A second cluster can take the store of a running earlier release | `TakeoverTest.replacementsOfAnEarlierReleaseWaitForTheFence`, fixed after the audit |
+| A second cluster can miss the reservation of an empty result topic | `TopicReservationIT.earlierReleaseFindsTheLockAndItsHolder` and `markerYieldsToALockThatAnEarlierReleaseHasCreatedMeanwhile`, fixed after the audit. [One case](topic-reservations.md#earlier-releases) is a fault in the code of release 0.4. |
 | A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
 | A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
 
@@ -49,6 +51,7 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 
 | Issue | Why the proof holds |
 | --- | --- |
+| Rows can cover less after Kafka loses input while the tasks fail too | Added after the audit. The running partial task that the proof omitted is fixed (`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail`, on a default topic). In [the other cases](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix), a clean election gives all tasks that answer the same responses. One case with evidence is listed as open. |
 | Kafka 4.3 and 4.4.0 can change the outcome of input transactions | Kafka's log holds the wrong outcome, and no other copy exists. New local clusters use 4.2.2. |
 | Lost rows of expired windows are reported, but not restored | The row exists nowhere, and the input does not determine it. |
 | A deleted cluster state can return on MinIO | A returning state is the deleted version's successor. A lost write that no reachable node knows looks like one that was never sent. |
@@ -56,6 +59,7 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | A very old row of an unexpired window is deleted and repeated | The limit of 25 days is gone. In the remaining cases, no process can change `retention.ms`. |
 | A view that an earlier release added under `strict_types` counts too many records | Two job files with different correct results have the same stored plan. |
 | Milliseconds of early 1970 are read as seconds | Seconds of 2001 and those milliseconds are the same bytes. |
+| A copy of a job without a sink can commit the original's group offsets | Added after the audit. A running original is now detected (`CopiedConsumerGroupIT`). Beside a stopped one, the copy finds the same store, URI and Kafka as a cluster that has moved, which must commit. |
 | A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
 
 ### No wrong answer
@@ -82,7 +86,7 @@ The author of these fixes wrote this table, so a second reader has yet to confir
 
 | Issue | Reason |
 | --- | --- |
-| Rows can cover less after Kafka loses input while the tasks fail too | The proof holds where no task has evidence, or that task is down. It omits a running partial task that reaches its owner. Both tests pass only because their topic now permits unclean elections. |
+| A loss of input that only the result topic shows can go unnoticed | Split from "Rows can cover less" after the audit. The topic has the evidence, so [a fix is possible](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone). Its test is expected to fail. |
 | A task restores another task's backup if an earlier release wrote it | Its test is still expected to fail. |
 | A deletion of a task's objects together with its source's can go unnoticed | The repair is now refused, but the test was deleted without a replacement. |
 | Records that a second unclean election restores can count twice | The unit test calls `requireEpoch` itself, so it passes even if `SourceTask` does not. |
@@ -92,9 +96,6 @@ The author of these fixes wrote this table, so a second reader has yet to confir
 | A backup needs earlier records if its source has discarded their hot sets | The cause is unchanged, and the test was deleted. |
 | A backup that follows a job's last gap does not correct the result topic | No repair creates a lowered state now, but earlier releases have. The test was deleted. |
 | A take-over keeps the rows that the previous holder has lowered | It is narrowed to rows that an earlier release has lowered, and has no test. |
-| A copy of a job without a sink can commit the original's group offsets | The proof covers only a stopped or idle original. A running one can be detected, which has not been tried. |
-| A second cluster can take the store of a running earlier release | The proof is rejected. The two histories are alike, but demanding `braid cluster fence` is safe in both, and costs only an upgrade step. |
-| A second cluster can miss the reservation of an empty result topic | It is fixed between clusters of this release (`TopicReservationIT`). The rest has neither a test nor a proof. |
 
 ## After the automatic backups
 

@@ -36,7 +36,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
-- A running cluster of an earlier release cannot answer a challenge, so a second cluster of this release takes its storage if it cannot connect to it or resolve its path ([details](bugs/second-cluster-displaces-earlier-release.md)).
+- A running cluster of an earlier release cannot answer a challenge. A second cluster that cannot connect to it runs no task, but leaves it a state that it [cannot read](bugs/second-cluster-displaces-earlier-release.md#the-fence).
 - The Kubernetes rollout has been tested only with a hosts file on loopback, and not on Kubernetes.
 - If neither of two crash reports arrives before the second revocation, the task [ends a third worker](bugs/overtaken-crash-report.md) before it fails.
 
@@ -110,14 +110,14 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 - A tight `request_percentage` quota [stalls a job](bugs/request-quota-stops-input.md).
 - `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
-- A partial task that outlives a truncation and then fails can [release its owner too early](bugs/owner-ignores-partial-task-checkpoints.md#what-remains).
+- A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
 - In a stored job without `Describe` on the Kafka cluster, `complete_through` can pass the events of an added partition ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - A local cluster that Kafka 4.4.0 has formatted keeps that release, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44).
-- The loss of Kafka's active controller [stalls `complete_through` and recoveries](kafka-end-offsets.md#the-controllers-confirmation) for up to 40 s.
-- Simultaneous submissions to this release and an earlier one can [both reserve a topic](topic-reservations.md#earlier-releases).
+- A silent active controller of Kafka [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md#the-brokers-forwarding-channel) for the brokers' `controller.socket.timeout.ms`, by default 30 s.
+- Every worker still connects to Kafka once for each job, and [a worker that does not probe Kafka](kafka-connections.md#what-remains) can get a source although it is cut off.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
@@ -227,7 +227,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 These cases remain after fixes. Each has a test that is expected to fail.
 
-- A copy of a job without a sink can [commit the original's group offsets](bugs/copy-commits-group-offsets.md).
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 
 ## Weakened checks
@@ -235,10 +234,9 @@ These cases remain after fixes. Each has a test that is expected to fail.
 Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
-- Random truncations always hit a checkpointed record, and some truncation schedules drop read replies until the sink fails.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
 - Schedules that end in `RepairOutcomes.assertRefused` accept any refusal and any failed task. They check no cause, and do not continue with a new job.
-- Random truncations always remove a checkpointed record or nothing, and `RepairOutcomes.runUntilSinkFindsLoss` drops read replies. Both hide the [lower reads after a loss without evidence](bugs/input-truncation-lowers-versions.md).
-- The two former expected failures of `TopicChangeTest` now permit unclean elections. No test has their schedules on a default topic, where they would still fail.
+- `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink. An expected failure shows the other owners' reads.
+- `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
