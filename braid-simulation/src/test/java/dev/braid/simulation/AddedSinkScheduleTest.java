@@ -61,6 +61,42 @@ class AddedSinkScheduleTest {
   }
 
   @Test
+  void ownerWhoseRestartWaitsForAPartialTaskExpiresNothing() {
+    var backups = job.holdBackupCheckpoints();
+    advanceEventTime();
+    job.simulation.runFor(15 * SECOND);
+    job.faults.restartTask(job.partials.get(0), 20 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.simulation.runUntil("the update succeeds", job.addSink());
+
+    backups.releaseItems();
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getEpoch(job.owner)).isOne();
+    assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
+    job.simulation.runFor(20 * SECOND);
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
+  void horizonThatIsRecordedAfterTheUpdateWithholdsNoWindow() {
+    var reports = holdTaskReports();
+    advanceEventTime();
+    job.simulation.runFor(15 * SECOND);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.addSink();
+    job.simulation.runFor(SECOND);
+
+    reports.forEach(hold -> hold.releaseItems());
+    job.runUntilEpoch(job.owner, 2);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(readWindow().result().status()).isEqualTo(ReadResult.Status.OK);
+    frames.releaseItems();
+    assertWindowExpiresAfterDelivery();
+  }
+
+  @Test
   void sealedWindowStaysReadableDuringTheFill() {
     var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
     sealWindowBeforeHandover().releaseItems();
@@ -284,15 +320,9 @@ class AddedSinkScheduleTest {
     job.simulation.getCheckers().recordLateSink(0);
     test.produceWindow();
     // A slow backup prolongs the step between the window's last row and its expiry.
-    job.simulation
-        .getBucket()
-        .getService()
-        .getInterceptor()
-        .holdItems(
-            request ->
-                holdsBackups
-                    && request.target().startsWith("backups/")
-                    && request.target().endsWith(".checkpoint"));
+    if (holdsBackups) {
+      job.holdBackupCheckpoints();
+    }
     test.advanceEventTime();
     job.simulation.runFor(updateDelayNanos);
     job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));

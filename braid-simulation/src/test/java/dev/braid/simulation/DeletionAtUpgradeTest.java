@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
@@ -79,15 +80,7 @@ class DeletionAtUpgradeTest {
   @Test
   void rebuiltOwnerPublishesOnlyOnceItsBackupHoldsTheAdoptedHorizon() {
     upgradeAndRebuildOwner(/* hasExpiryBackups= */ true);
-    var copies =
-        job.simulation
-            .getBucket()
-            .getService()
-            .getInterceptor()
-            .holdItems(
-                request ->
-                    request.target().startsWith("backups/")
-                        && request.target().endsWith(".checkpoint"));
+    var copies = job.holdBackupCheckpoints();
     job.simulation.runFor(20 * SECOND);
     assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
 
@@ -116,6 +109,28 @@ class DeletionAtUpgradeTest {
 
     assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
     assertThat(job.countPath("repair refused")).isPositive();
+  }
+
+  /** Without a record, only the partial tasks can show that the owner's checkpoint is outdated. */
+  @Test
+  void outdatedOwnerPublishesNothingAfterOneReportOfALaterHorizon() {
+    job.produceColdEvents(0, 1);
+    job.runUntilCheckpoint(job.owner);
+    var outdatedObjects = job.copyObjects(job.owner);
+    var bucket = job.simulation.getBucket();
+    TaskId otherOwner = new TaskId(job.owner.kind(), 0, 1 - job.owner.index());
+    // A held receiver keeps the sources from raising their trim offsets.
+    job.faults.restartTask(otherOwner, 45 * SECOND);
+    upgradeAndRebuildOwner(/* hasExpiryBackups= */ true);
+    editStoredRecords(unused -> CheckpointRecord.NONE);
+    outdatedObjects.forEach(bucket::putObject);
+    var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials.subList(0, 1));
+    job.simulation.runFor(15 * SECOND);
+    assertThat(job.getState(job.owner).isPublishing()).isFalse();
+
+    reports.releaseItems();
+    job.assertConverges();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
   }
 
   /** Expires a window, and converts the stored state to what format version 6 had in its place. */

@@ -206,7 +206,7 @@ class ExpiredRowLossTest {
   @Test
   void successorFindsTheLossBeforeItAdoptsItsPredecessorsHorizon() {
     writeWindow(0);
-    var backupPuts = job.holdStoreRequests(job.partials.get(0), "put", ".checkpoint");
+    var backupPuts = job.holdBackupCheckpoints();
     writeWindow(10);
     job.simulation.runFor(40 * SECOND);
     var puts = job.holdStoreRequests(job.owner, "put", ".checkpoint");
@@ -216,12 +216,14 @@ class ExpiredRowLossTest {
     var reports = job.holdPackets(MessageType.ROW_FRAME, job.partials);
     job.restartTasks(job.owner);
     puts.dropItems();
+    puts = job.holdStoreRequests(job.owner, "put", ".checkpoint");
 
     truncateAt(0);
     var scans = job.holdKafkaRequests(job.sink, "scan");
     job.simulation.runFor(5 * SECOND);
     reports.releaseItems();
     job.simulation.runFor(3 * SECOND);
+    puts.releaseItems();
     scans.dropItems();
 
     acceptLossAndConverge();

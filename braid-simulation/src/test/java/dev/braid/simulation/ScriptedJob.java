@@ -349,6 +349,18 @@ final class ScriptedJob {
                     && request.target().endsWith(nameSuffix));
   }
 
+  /** Holds the requests for the manifests and checkpoint objects of all tasks' backups. */
+  Interceptor<RemoteService.Request>.Hold holdBackupCheckpoints() {
+    return simulation
+        .getBucket()
+        .getService()
+        .getInterceptor()
+        .holdItems(
+            request ->
+                request.target().startsWith("backups/")
+                    && request.target().endsWith(".checkpoint"));
+  }
+
   Interceptor<RemoteService.Request>.Hold holdKafkaRequests(TaskId task, String operation) {
     String taskName = simulation.getTopology().getTaskName(task);
     return simulation
