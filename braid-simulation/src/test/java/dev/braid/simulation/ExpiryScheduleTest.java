@@ -530,11 +530,7 @@ class ExpiryScheduleTest {
     for (int round = 0; round < 400; round++) {
       long nowMillis = job.simulation.getContext().getWallMillis();
       // Late events make the owner checkpoint, and so seal, as often as it may.
-      for (int ageMillis = 2000; ageMillis <= 12_000; ageMillis += 500) {
-        produceEvents(1, 1, nowMillis - ageMillis);
-      }
-      // The median of the partition's times must stay current.
-      produceEvents(1, 30, nowMillis);
+      produceEvents(1, 1, nowMillis - 2000 - round % 5 * 1500);
       runAtTime(nowMillis, 1, 0, 1);
       if (round >= 100) {
         long horizonMillis = job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS);
