@@ -92,6 +92,8 @@ Nothing replicates the rebuilt owner's choice any more, so it publishes only onc
 (`PUBLISH_WHILE_RESTORING` in `specs/expiry-deletion.pml`). No repair accepts a lost horizon or count. An acceptance that an earlier release
 stored still applies to the rebuild that it was given for, and a further rebuild of that owner is refused.
 
+No schedule shows the 5 s between requests. With and without them, a retention of one second had 10 horizons in 60 s, because the checkpoints of a step take as long. So they have no mutation.
+
 **Cost.** A step costs one incremental backup, with its two checkpoints. It no longer waits for a partial task that has no markers.
 In `ExpiryScheduleTest`, an owner that restarts just before its seal has now expired the window within a second, and before it had not.
 The cost in store requests was not measured on real processes.

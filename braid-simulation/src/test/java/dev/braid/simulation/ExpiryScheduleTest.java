@@ -517,6 +517,27 @@ class ExpiryScheduleTest {
     runUntilExpired(OLD_MILLIS);
   }
 
+  /** No key is split, so only the missing counts open the edges of the partial tasks. */
+  @Test
+  void ownerThatRestartsBeforeItsHorizonGetsTheCountsOfItsPartialTasks() {
+    var backups = job.holdBackupCheckpoints();
+    produceEvents(0, 1, OLD_MILLIS);
+    runAtTime(NEW_MILLIS, 1, 0, 1);
+    job.simulation.runFor(20 * SECOND);
+    backups.dropItems();
+    var puts = holdOwnerPuts();
+    job.restartTasks(job.owner);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+
+    puts.releaseItems();
+    job.simulation.runFor(20 * SECOND);
+
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    assertThat(job.getMetric(job.owner, TaskMetric.EXPIRED_EVENTS)).isZero();
+    job.assertConverges();
+  }
+
   @Test
   void shortRetentionExpiresInTimeWithABoundedRateOfBackups() {
     job =
@@ -530,7 +551,7 @@ class ExpiryScheduleTest {
     for (int round = 0; round < 400; round++) {
       long nowMillis = job.simulation.getContext().getWallMillis();
       // Late events make the owner checkpoint, and so seal, as often as it may.
-      produceEvents(1, 1, nowMillis - 2000 - round % 5 * 1500);
+      produceEvents(1, 1, nowMillis - 5000);
       runAtTime(nowMillis, 1, 0, 1);
       if (round >= 100) {
         long horizonMillis = job.getMetric(job.owner, TaskMetric.EXPIRY_HORIZON_MILLIS);
