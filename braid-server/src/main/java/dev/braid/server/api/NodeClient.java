@@ -43,6 +43,7 @@ public final class NodeClient {
 
   private static final int MAX_REQUESTS_IN_FLIGHT = 8_192;
   private static final int SMALL_REPLY_BYTES = 1 << 10;
+  private static final Duration TLS_POLL_REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private final Executor executor;
@@ -53,6 +54,7 @@ public final class NodeClient {
   private final Semaphore permits = new Semaphore(MAX_REQUESTS_IN_FLIGHT);
   private final Map<String, CompletableFuture<Boolean>> probesByUrl = new ConcurrentHashMap<>();
 
+  private final PollGate pollGate = new PollGate(POLL_TIMEOUT);
   private final Semaphore replyBytes = new Semaphore(MAX_REPLY_BYTES);
 
   /** Creates a client for a cluster without a secret. */
@@ -167,7 +169,28 @@ public final class NodeClient {
   /** Gets {@code target} from all {@code nodes} at once, and returns the successful replies. */
   <T> CompletableFuture<List<T>> pollNodes(
       Collection<NodeInfo> nodes, RequestTarget target, Class<T> replyType) {
-    return sendToNodes(nodes, HttpMethod.GET, target, POLL_TIMEOUT, replyType);
+    if (!hasTls) {
+      return sendToNodes(nodes, HttpMethod.GET, target, POLL_TIMEOUT, replyType);
+    }
+    List<CompletableFuture<Optional<T>>> replies =
+        nodes.stream()
+            .map(
+                node ->
+                    pollGate
+                        .pollNode(
+                            node.url(),
+                            () ->
+                                sendRequest(
+                                    node,
+                                    HttpMethod.GET,
+                                    target,
+                                    NO_BODY,
+                                    TLS_POLL_REQUEST_TIMEOUT))
+                        .thenApplyAsync(
+                            reply -> reply.flatMap(response -> decodeReply(response, replyType)),
+                            executor))
+            .toList();
+    return joinReplies(replies);
   }
 
   <T> CompletableFuture<List<T>> sendToNodes(
@@ -181,6 +204,11 @@ public final class NodeClient {
             .map(node -> sendRequest(node, method, target, NO_BODY, timeout))
             .map(reply -> reply.thenApply(response -> decodeReply(response, replyType)))
             .toList();
+    return joinReplies(replies);
+  }
+
+  private static <T> CompletableFuture<List<T>> joinReplies(
+      List<CompletableFuture<Optional<T>>> replies) {
     return Futures.joinAll(replies)
         .thenApply(values -> values.stream().flatMap(Optional::stream).toList());
   }
