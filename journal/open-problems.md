@@ -207,6 +207,9 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Scale
 
+- A job's start still [lapses leases](coordinator-threads.md#what-went-wrong) in the stub cluster on 4 saturated cores, and a status takes 0.5 to 1.3 s, because it polls all workers.
+- While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
+- Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The [stub cluster](cheap-scale-tests.md) has run to its end with at most 100 workers. With 2,000 on 4 saturated cores, the submission failed.
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
