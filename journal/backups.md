@@ -45,6 +45,8 @@ None of these was measured. They were compared by reasoning and with the two Spi
   waited as long. An epoch's own objects are now exempt, since each is read once for an upload that had no budget either.
 - `braid backup` first trusted the copies of the previous backup, as a periodic refresh does. An independent tester (a model) corrupted those, and the command still
   reported a new backup. It now verifies every object.
+- A task without a backup holds all input back, and recovers from it. That hid several mutations of R8 and R11 from the scripts, which take no backups.
+  `CheckpointMarginTest` repeats those schedules after Kafka has deleted the first record.
 - The first backup was due within 10 minutes. A job that starts at the oldest record of a topic with a retention loses that record much sooner, and
   an upgraded job has long lost it. The first backup is now due within a minute.
 

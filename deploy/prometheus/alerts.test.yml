@@ -74,6 +74,16 @@ tests:
         eval_time: 20m
         exp_samples: [{ labels: '{alertname="BraidCheckpointsOld", job_name="sick"}', value: 1 }]
 
+  - name: backup age
+    interval: 1m
+    input_series:
+      - { series: 'braid_task_backup_age_millis{job_name="sick", kind="partial"}', values: 0+60000x40 }
+      - { series: 'braid_task_backup_age_millis{job_name="healthy", kind="partial"}', values: 900000x40 }
+    promql_expr_test:
+      - expr: count by (alertname, job_name) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{ labels: '{alertname="BraidBackupsOld", job_name="sick"}', value: 1 }]
+
   - name: rejected, unmatched and expired events
     interval: 1m
     input_series:

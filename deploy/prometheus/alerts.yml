@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "A task of job {{ $labels.job_name }} has had no checkpoint for 10 minutes."
 
+      - alert: BraidBackupsOld
+        expr: max by (job_name) (braid_task_backup_age_millis) > 30 * 60 * 1000
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A task of job {{ $labels.job_name }} has had no backup for 30 minutes."
+
       - alert: BraidRecordsRejected
         # This count and the next two move with their tasks, so their sum falls during a recovery
         # and can double for one scrape. Each rule compares it with a quantile that ignores both.

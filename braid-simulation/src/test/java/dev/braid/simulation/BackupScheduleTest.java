@@ -257,6 +257,7 @@ class BackupScheduleTest {
 
     String prefix = job.simulation.getTopology().getStoragePrefix(SOURCE);
     var bucket = job.simulation.getBucket();
+    bucket.deleteObject(new BackupOperator(job.simulation).getManifestName(SOURCE));
     // Without its slash, the prefix also matches any of the source's objects beside it.
     bucket.listObjects(prefix.substring(0, prefix.length() - 1)).stream()
         .map(summary -> summary.name())
@@ -266,11 +267,15 @@ class BackupScheduleTest {
     readAfterClusterRestart();
   }
 
-  @Test
-  void versionsDoNotFallAfterAFallbackToAnUnrecordedEmitLimit() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void versionsDoNotFallAfterAFallbackToAnUnrecordedEmitLimit(boolean keepsBackup) {
     Map<String, byte[]> earlierObjects = crashAfterUnrecordedRelease();
 
     var bucket = job.simulation.getBucket();
+if (!keepsBackup) {
+bucket.deleteObject(new BackupOperator(job.simulation).getManifestName(SOURCE));
+}
     listObjectNames(SOURCE, ".checkpoint").forEach(bucket::corruptObject);
     earlierObjects.forEach(bucket::putObject);
 

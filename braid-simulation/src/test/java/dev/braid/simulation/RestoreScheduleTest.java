@@ -1,5 +1,7 @@
 package dev.braid.simulation;
 
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
@@ -144,6 +146,22 @@ class RestoreScheduleTest {
         .isPositive()
         .isGreaterThanOrEqualTo(checkpointedOffset);
   }
+
+@Test
+void backupAgeRisesWhileCopiesHangAndFallsAfterARefresh() {
+startJobWithRetention();
+assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 21_000L);
+var copies = holdBackupCopies();
+
+job.runWithLoad(50 * SECOND, SECOND);
+assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isGreaterThan(49_000);
+assertThat(job.faults.listCheckpoints(job.owner)).hasSizeLessThan(20);
+
+copies.releaseItems();
+backUpJob();
+job.simulation.runFor(SECOND);
+assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 3000L);
+}
 
   @Test
   void allTasksRestoreTheirBackupsAtOnce() {
@@ -326,11 +344,9 @@ class RestoreScheduleTest {
     assertWindowVersion(producer.getWindowKey(job.key, WINDOW_MILLIS), 2);
   }
 
-  private void holdBackupCopies() {
+  private Interceptor<RemoteService.Request>.Hold holdBackupCopies() {
     String prefix = job.simulation.getTopology().getBackupPrefix(job.owner);
-    job.simulation
-        .getBucket()
-        .getService()
+return job.simulation.getBucket().getService()
         .getInterceptor()
         .holdItems(
             request -> request.operation().equals("copy") && request.target().startsWith(prefix));
