@@ -268,14 +268,14 @@ class BackupScheduleTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void versionsDoNotFallAfterAFallbackToAnUnrecordedEmitLimit(boolean keepsBackup) {
+  @ValueSource(booleans = {false, true})
+  void versionsDoNotFallAfterAFallbackToAnUnrecordedEmitLimit(boolean keepsBackup) {
     Map<String, byte[]> earlierObjects = crashAfterUnrecordedRelease();
 
     var bucket = job.simulation.getBucket();
-if (!keepsBackup) {
-bucket.deleteObject(new BackupOperator(job.simulation).getManifestName(SOURCE));
-}
+    if (!keepsBackup) {
+      bucket.deleteObject(new BackupOperator(job.simulation).getManifestName(SOURCE));
+    }
     listObjectNames(SOURCE, ".checkpoint").forEach(bucket::corruptObject);
     earlierObjects.forEach(bucket::putObject);
 

@@ -51,6 +51,23 @@ class CancelScheduleTest {
   }
 
   @Test
+  void sourceStopsReadingBeforeItCanStoreItsFinalLimit() {
+    var puts = holdCheckpoints();
+    job.getLoop(ScriptedJob.SOURCE)
+        .callHost(host -> host.pollBackups(simulation.getTopology().id(), 0));
+    simulation.runFor(SECOND);
+    requestCancellation(CancelMode.CHECKPOINT);
+    simulation.runFor(SECOND);
+    long position = job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION);
+
+    job.runWithLoad(SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(position);
+    puts.releaseItems();
+    assertThat(waitForOutcome()).isEqualTo(true);
+  }
+
+  @Test
   void cancellationCompletesWhileEventsKeepArriving() {
     requestCancellation(CancelMode.CHECKPOINT);
     job.runWithLoad(2 * SECOND, 20 * MILLISECOND);

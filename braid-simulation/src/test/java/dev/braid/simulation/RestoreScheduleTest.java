@@ -1,21 +1,23 @@
 package dev.braid.simulation;
 
-import dev.braid.simulation.runtime.Interceptor;
-import dev.braid.simulation.runtime.RemoteService;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.checker.TaskFailureChecker;
 import dev.braid.simulation.fault.CheckpointFaults;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
@@ -147,21 +149,21 @@ class RestoreScheduleTest {
         .isGreaterThanOrEqualTo(checkpointedOffset);
   }
 
-@Test
-void backupAgeRisesWhileCopiesHangAndFallsAfterARefresh() {
-startJobWithRetention();
-assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 21_000L);
-var copies = holdBackupCopies();
+  @Test
+  void backupAgeRisesWhileCopiesHangAndFallsAfterARefresh() {
+    startJobWithRetention();
+    assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 21_000L);
+    var copies = holdBackupCopies();
 
-job.runWithLoad(50 * SECOND, SECOND);
-assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isGreaterThan(49_000);
-assertThat(job.faults.listCheckpoints(job.owner)).hasSizeLessThan(20);
+    job.runWithLoad(50 * SECOND, SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isGreaterThan(49_000);
+    assertThat(job.faults.listCheckpoints(job.owner)).hasSizeLessThan(20);
 
-copies.releaseItems();
-backUpJob();
-job.simulation.runFor(SECOND);
-assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 3000L);
-}
+    copies.releaseItems();
+    backUpJob();
+    job.simulation.runFor(SECOND);
+    assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L, 3000L);
+  }
 
   @Test
   void allTasksRestoreTheirBackupsAtOnce() {
@@ -272,8 +274,33 @@ assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L,
     assertExactResults();
   }
 
-  @Test
-  void lateManifestWriteRemovesNoPublishedLateEvent() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedBackupRequestsAreReportedUntilTheySucceed(boolean restartsOwner) {
+    job = new ScriptedJob(options -> options.backupIntervalNanos = SECOND);
+    job.faults.disturbStore(
+        "refuse the backup prefix",
+        RemoteService.ServiceFault.ofOutage(request -> request.target().startsWith("backups/")),
+        20 * SECOND);
+    if (restartsOwner) {
+      job.restartTasks(job.owner);
+    }
+
+    job.runWithLoad(15 * SECOND, SECOND);
+    assertThat(listOwnerProblems())
+        .singleElement()
+        .satisfies(
+            problem ->
+                assertThat(problem.message()).contains("cannot access its backup", "backups/"));
+
+    job.simulation.runFor(15 * SECOND);
+    assertThat(listOwnerProblems()).isEmpty();
+    assertExactResults();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateManifestWriteRemovesNoPublishedLateEvent(boolean landsBeforeBarrier) {
     KeyHistory windowKey = startJobWithBackupOfOpenWindow();
     String manifest = new BackupOperator(job.simulation).getManifestName(job.owner);
     var writes =
@@ -290,7 +317,14 @@ assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L,
     job.getLoop(job.owner).callHost(host -> host.pollBackups(job.simulation.getTopology().id(), 0));
     job.runUntilHeld(writes);
     holdBackupCopies();
+    var frames = job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
     destroyCheckpoints(true, job.owner);
+    job.simulation.runFor(SECOND);
+    if (landsBeforeBarrier) {
+      writes.releaseItems();
+      job.simulation.runFor(SECOND);
+    }
+    frames.releaseItems();
     assertWindowVersion(windowKey, 3);
 
     writes.releaseItems();
@@ -346,10 +380,24 @@ assertThat(job.getMetric(job.owner, TaskMetric.BACKUP_AGE_MILLIS)).isBetween(0L,
 
   private Interceptor<RemoteService.Request>.Hold holdBackupCopies() {
     String prefix = job.simulation.getTopology().getBackupPrefix(job.owner);
-return job.simulation.getBucket().getService()
+    return job.simulation
+        .getBucket()
+        .getService()
         .getInterceptor()
         .holdItems(
             request -> request.operation().equals("copy") && request.target().startsWith(prefix));
+  }
+
+  private List<DeliveryProblem> listOwnerProblems() {
+    List<DeliveryProblem> problems = new ArrayList<>();
+    job.getLoop(job.owner)
+        .callHost(
+            host ->
+                host.collectStatistics().stream()
+                    .filter(statistics -> statistics.task().equals(job.owner))
+                    .forEach(statistics -> problems.addAll(statistics.problems())));
+    job.simulation.runFor(SECOND / 10);
+    return problems;
   }
 
   private void assertWindowVersion(KeyHistory windowKey, long expectedVersion) {

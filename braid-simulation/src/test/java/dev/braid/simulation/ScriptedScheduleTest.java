@@ -243,6 +243,8 @@ class ScriptedScheduleTest {
     assertThat(job.getMetric(job.owner, TaskMetric.CHECKPOINTS)).isGreaterThan(checkpointCount + 2);
     laterSegments.releaseItems();
     job.runWithLoad(4 * SECOND, SECOND);
+    // Otherwise a replay of all input would replace a lost run.
+    job.getInputLog().deleteRecordsBefore(1);
     job.faults.crashCluster();
     job.assertConverges();
   }

@@ -54,7 +54,7 @@ class SeedRunTest {
           "fallback to an older checkpoint",
           "restore of an emit limit",
           "checkpoints destroyed after a backup",
-"checkpoints destroyed before a backup",
+          "checkpoints destroyed before a backup",
           "input offsets deleted by retention",
           "disk cache read",
           "ranged read of an object",

@@ -50,6 +50,12 @@ public interface TaskStore {
 
   TaskBackup getBackup();
 
+  /** A request whose attempts have all failed since {@code sinceNanos}. */
+  record FailingRequest(long sinceNanos, String description) {}
+
+  /** Returns the oldest such request under the backup prefix, also before the store is restored. */
+  Optional<FailingRequest> findFailingBackupRequest();
+
   /**
    * Returns whether the restored checkpoint is the one in the backup, behind which no restore goes.
    */

@@ -8,6 +8,7 @@ import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.aggregate.PartialRowLayout;
 import dev.braid.core.aggregate.PartialTask;
 import dev.braid.core.channel.Message;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -167,6 +168,18 @@ final class LoadedTask {
                 hasCheckpoint ? "after its backup" : "because it has no backup",
                 failure.getMessage()),
         Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
+  }
+
+  /** Without access to its backup, a task can neither start nor expire windows. */
+  Optional<DeliveryProblem> findBackupProblem() {
+    return Optional.ofNullable(store)
+        .flatMap(TaskStore::findFailingBackupRequest)
+        .flatMap(
+            request ->
+                DeliveryProblem.createIfLasting(
+                    DeliveryProblem.Cause.STORE_STALLED,
+                    context.getNanos() - request.sinceNanos(),
+                    "The task cannot access its backup: " + request.description()));
   }
 
   /** Returns the backup of a task that is restored and has state. */

@@ -268,6 +268,9 @@ final class TaskRunner {
       executor.collectStatistics(statistics);
       task.collectStatistics(statistics);
     }
+    if (current != null) {
+      current.findBackupProblem().ifPresent(statistics.problems()::add);
+    }
     replays.collectStatistics(statistics);
     return statistics;
   }

@@ -57,6 +57,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public Optional<FailingRequest> findFailingBackupRequest() {
+    return context.findFailingBackupRequest();
+  }
+
+  @Override
   public boolean isRestoredFromPredecessor() {
     return getRestoredCheckpoint()
         .filter(checkpoint -> checkpoint.isLastBefore(context.specification.epoch()))

@@ -4,12 +4,15 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.StoreSpecification;
+import dev.braid.state.TaskStore;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
@@ -50,6 +53,10 @@ final class StoreContext {
   private boolean hasWritten;
   private long restoredBytes;
   private long pendingBytes;
+
+  /** The requests under the backup prefix whose attempts have all failed, oldest first. */
+  private final Map<Object, TaskStore.FailingRequest> failingBackupRequests =
+      new LinkedHashMap<>(0);
 
   private record Timer(long deadlineNanos, Runnable action) {}
 
@@ -202,7 +209,11 @@ final class StoreContext {
 
   /** The result is false if {@code source} does not exist. */
   void copyObject(String source, String target, Consumer<Boolean> onResult) {
-    sendRequest("COPY " + source, reply -> getObjects().copy(source, target, reply), onResult, 0);
+    sendRequest(
+        "COPY " + source + " to " + target,
+        reply -> getObjects().copy(source, target, reply),
+        onResult,
+        0);
   }
 
   /** The result is also empty if an earlier attempt of this call has taken effect. */
@@ -246,6 +257,10 @@ final class StoreContext {
         specification.prefix(),
         reply -> getObjects().listAfter(specification.prefix(), startAfter, reply),
         onResult);
+  }
+
+  Optional<TaskStore.FailingRequest> findFailingBackupRequest() {
+    return failingBackupRequests.values().stream().findFirst();
   }
 
   void close() {
@@ -294,13 +309,24 @@ final class StoreContext {
           if (failureCount >= 4 && Integer.bitCount(failureCount) == 1) {
             LOGGER.warn("{} failed {} times: {}", description, failureCount + 1, "" + exception);
           }
+          if (description.contains(specification.backup().prefix())) {
+            failingBackupRequests.putIfAbsent(
+                request,
+                new TaskStore.FailingRequest(getNanos(), description + " fails: " + exception));
+          }
           long limitNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
           scheduleAction(
               getNanos() + environment.random().nextLong(limitNanos / 2, limitNanos),
               restorePermit.releaseUntilRetry(
                   () -> sendRequest(description, request, onResult, failureCount + 1)));
         };
-    request.accept(guardCallback(onResult, onFailure));
+    request.accept(
+        guardCallback(
+            result -> {
+              failingBackupRequests.remove(request);
+              onResult.accept(result);
+            },
+            onFailure));
   }
 
   private <T> Callback<T> guardCallback(Consumer<T> onSuccess, Consumer<Exception> onFailure) {

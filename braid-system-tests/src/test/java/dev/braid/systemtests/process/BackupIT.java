@@ -1,10 +1,10 @@
 package dev.braid.systemtests.process;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.client.KeyPath;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,19 +63,21 @@ class BackupIT extends CountingJobFixture {
     waitForCounts(4);
     assertVersionsIncrease();
 
-Path backupDirectory = CLUSTER.getDirectory().resolve("storage/backups");
-assertThat(listFiles(backupDirectory)).isNotEmpty();
-braid.runCommand("cancel", job, "--delete-state").expectSuccess();
-Polling.waitUntilAsserted(() -> assertThat(listFiles(backupDirectory)).isEmpty());
-}
+    Path backupDirectory = CLUSTER.getDirectory().resolve("storage/backups");
+    assertThat(listFiles(backupDirectory)).isNotEmpty();
+    braid.runCommand("cancel", job, "--delete-state").expectSuccess();
+    Polling.waitUntilAsserted(() -> assertThat(listFiles(backupDirectory)).isEmpty());
+  }
 
-private static List<Path> listFiles(Path directory) throws IOException {
-try (Stream<Path> entries = Files.walk(directory)) {
-return entries.filter(Files::isRegularFile).toList();
-} catch (UncheckedIOException concurrentDeletion) {
-return listFiles(directory);
+  private static List<Path> listFiles(Path directory) {
+    try (Stream<Path> entries = Files.walk(directory)) {
+      return entries.filter(Files::isRegularFile).toList();
+    } catch (UncheckedIOException concurrentDeletion) {
+      return listFiles(directory);
+    } catch (IOException failure) {
+throw new UncheckedIOException(failure);
 }
-}
+  }
 
   private void destroyCheckpoints(String task, boolean deletesObjects) throws IOException {
     int epoch = client.restartTask(job, task, Duration.ofDays(1));
