@@ -47,6 +47,8 @@ None of these was measured. They were compared by reasoning and with the two Spi
   reported a new backup. It now verifies every object.
 - A task without a backup holds all input back, and recovers from it. That hid several mutations of R8 and R11 from the scripts, which take no backups.
   `CheckpointMarginTest` repeats those schedules after Kafka has deleted the first record.
+- The same tester found that refused requests under `backups/` showed only in the logs and kept a stop waiting, and that the warm-up's store in memory had no
+  conditional write, so that the warm-up of an owner with a retention crashed.
 - The first backup was due within 10 minutes. A job that starts at the oldest record of a topic with a retention loses that record much sooner, and
   an upgraded job has long lost it. The first backup is now due within a minute.
 

@@ -36,7 +36,7 @@ public interface TaskBackup {
   /** Returns whether the backup is this epoch's checkpoint {@code sequence} or a later one. */
   boolean hasBackup(long sequence);
 
-  /** Returns whether objects are being copied or verified. */
+  /** Returns whether objects are being copied or verified, and no request for that is failing. */
   boolean isCopying();
 
   /**

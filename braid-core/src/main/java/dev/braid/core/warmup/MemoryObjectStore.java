@@ -5,6 +5,7 @@ import dev.braid.state.object.ObjectStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** An object store on the heap of one event loop, with the operations that tasks use. */
 final class MemoryObjectStore implements ObjectStore {
   private final Consumer<Runnable> loop;
-  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final NavigableMap<String, StoredObject> objects = new TreeMap<>();
   private long writtenByteCount;
+  private long writeCount;
 
   MemoryObjectStore(Consumer<Runnable> loop) {
     this.loop = loop;
@@ -26,7 +28,7 @@ final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public void get(String name, Callback<Optional<StoredObject>> callback) {
-    complete(callback, findContent(name).map(content -> new StoredObject(content, "")));
+    complete(callback, Optional.ofNullable(objects.get(name)));
   }
 
   @Override
@@ -44,9 +46,7 @@ final class MemoryObjectStore implements ObjectStore {
 
   @Override
   public void put(String name, byte[] content, Callback<String> callback) {
-    objects.put(name, content);
-    writtenByteCount += content.length;
-    complete(callback, "");
+    complete(callback, writeObject(name, content));
   }
 
   @Override
@@ -55,7 +55,9 @@ final class MemoryObjectStore implements ObjectStore {
       @Nullable String expectedTag,
       byte[] content,
       Callback<Optional<String>> callback) {
-    throw new UnsupportedOperationException("only coordinators write conditionally");
+    StoredObject current = objects.get(name);
+    boolean hasExpectedTag = Objects.equals(expectedTag, current == null ? null : current.tag());
+    complete(callback, hasExpectedTag ? Optional.of(writeObject(name, content)) : Optional.empty());
   }
 
   @Override
@@ -63,7 +65,7 @@ final class MemoryObjectStore implements ObjectStore {
     complete(
         callback,
         objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
-            .map(object -> new ObjectSummary(object.getKey(), object.getValue().length))
+            .map(object -> new ObjectSummary(object.getKey(), object.getValue().content().length))
             .toList());
   }
 
@@ -74,7 +76,15 @@ final class MemoryObjectStore implements ObjectStore {
   }
 
   private Optional<byte[]> findContent(String name) {
-    return Optional.ofNullable(objects.get(name));
+    return Optional.ofNullable(objects.get(name)).map(StoredObject::content);
+  }
+
+  /** Returns the new tag. */
+  private String writeObject(String name, byte[] content) {
+    String tag = Long.toString(++writeCount);
+    objects.put(name, new StoredObject(content, tag));
+    writtenByteCount += content.length;
+    return tag;
   }
 
   private <T> void complete(Callback<T> callback, T result) {

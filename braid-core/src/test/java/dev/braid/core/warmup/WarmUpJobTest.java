@@ -13,6 +13,13 @@ import dev.braid.core.connector.SampleRecords;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -30,6 +37,7 @@ class WarmUpJobTest {
   private long highestReadOffset;
   private int openReaderCount;
   private boolean isDeleted;
+  private JobTopology topology = TOPOLOGY;
 
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 5000})
@@ -39,6 +47,36 @@ class WarmUpJobTest {
     assertThat(job.getCompletedRoundCount()).isEqualTo(WarmUpJob.ROUND_COUNT);
     assertThat(highestReadOffset).isEqualTo(recordCount == 0 ? 0 : START_OFFSET + recordCount);
     assertThat(openReaderCount).isZero();
+  }
+
+  /** Each restart of such an owner writes its backup manifest (R15). */
+  @Test
+  void recoversTheOwnersOfExpiringWindows() {
+    ViewPlan sellers = TOPOLOGY.plan().views().get(0);
+    KeyColumn windowStart =
+        new KeyColumn("window_start", ColumnType.TIMESTAMP, new Expression.WindowStart(), 0);
+    ViewPlan view =
+        new ViewPlan(
+            sellers.name(),
+            sellers.layout(),
+            sellers.filter(),
+            List.of(sellers.keyColumns().get(0), windowStart),
+            sellers.aggregates(),
+            sellers.outputColumns(),
+            new WindowPlan(new Expression.ColumnReference(0), 60_000, 60_000, 0, 60_000),
+            sellers.languageVersion());
+    topology =
+        new JobTopology(
+            1,
+            "windows",
+            "windows-0",
+            new JobPlan(TOPOLOGY.plan().source(), List.of(view), List.of()),
+            TOPOLOGY.parallelism(),
+            TOPOLOGY.hotKeyPolicy(),
+            TOPOLOGY.input(),
+            List.of());
+
+    assertThat(runJob(300, 64 << 20).getCompletedRoundCount()).isEqualTo(WarmUpJob.ROUND_COUNT);
   }
 
   @Test
@@ -59,7 +97,7 @@ class WarmUpJobTest {
     WarmUpJob job =
         new WarmUpJob(
             new WarmUpEnvironment(new ManualClock(), new SplittableRandom(1), memoryBytes),
-            TOPOLOGY,
+            topology,
             new GeneratedPartition(),
             new PartitionOffsets(START_OFFSET, endOffset, endOffset, 2));
     while (!job.isFinished()) {

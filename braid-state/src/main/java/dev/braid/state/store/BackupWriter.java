@@ -125,7 +125,7 @@ final class BackupWriter implements TaskBackup {
 
   @Override
   public boolean isCopying() {
-    return isCopying;
+    return isCopying && context.findFailingBackupRequest().isEmpty();
   }
 
   @Override

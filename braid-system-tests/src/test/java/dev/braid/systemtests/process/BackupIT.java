@@ -75,8 +75,8 @@ class BackupIT extends CountingJobFixture {
     } catch (UncheckedIOException concurrentDeletion) {
       return listFiles(directory);
     } catch (IOException failure) {
-throw new UncheckedIOException(failure);
-}
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private void destroyCheckpoints(String task, boolean deletesObjects) throws IOException {
