@@ -213,7 +213,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The [stub cluster](cheap-scale-tests.md) has run to its end with at most 100 workers. With 2,000 on 4 saturated cores, the submission failed.
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
-- `scale-run` has one MinIO server and one verifier, and starts no replacement for a killed machine. No event has a seeded key.
+- `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security
 

@@ -24,24 +24,28 @@ RECORDER_LEAD_SECONDS = 15
 class Clients:
     """The clients of the machine `options.host`. Methods that run one return its exit code."""
 
-    def __init__(self, options: Options, services: Services) -> None:
+    def __init__(self, options: Options, services: Services, start_at: int) -> None:
         self.options = options
+        self.start_at = start_at
         self.inventory = options.inventory
         self.services = services
         self.kafka = services.format_addresses("broker", BROKER_PORT)
         coordinators = self.inventory.list_hosts("coordinator")
         self.coordinator_urls = ",".join(map(services.format_url, coordinators))
 
-    def run_action(self) -> int:
+    def with_start_time(self, start_at: int) -> "Clients":
+        return Clients(self.options, self.services, start_at)
+
+    def run_action(self, action: str) -> int:
         """Runs this machine's parts of the action at once, and returns the worst exit code."""
-        parts = self.list_parts()
+        parts = self.list_parts(action)
         with ThreadPoolExecutor(max_workers=max(1, len(parts))) as executor:
             futures = [executor.submit(part) for part in parts]
             exit_codes = [abs(future.result()) for future in futures]
         return max(set(exit_codes) - {0, TIMING_EXIT_CODE} or exit_codes, default=0)
 
-    def list_parts(self) -> list[Callable[[], int]]:
-        action, host = self.options.action, self.options.host
+    def list_parts(self, action: str) -> list[Callable[[], int]]:
+        host = self.options.host
         job, load = self.format_job_arguments(), self.format_load_arguments()
         parts: list[Callable[[], int]] = []
         for role in self.inventory.list_roles(host):
@@ -60,8 +64,7 @@ class Clients:
                 case "producer", "seed":
                     parts.append(self.seed_state)
                 case "verifier", "run":
-                    arguments = ["--job", self.options.name, *load]
-                    parts.append(partial(self.run_scale_command, "verify", arguments))
+                    parts.append(self.verify_topics)
                 case "recorder", "run":
                     parts.append(self.record_history)
         for fault in self.options.faults if action == "run" else []:
@@ -88,21 +91,23 @@ class Clients:
         return arguments
 
     def format_load_arguments(self) -> list[str]:
-        arguments = ["--load", self.options.load, f"--start-at={self.options.start_at}"]
+        arguments = ["--load", self.options.load, f"--start-at={self.start_at}"]
         if self.options.sellers is not None:
             arguments += [f"--sellers={self.options.sellers}"]
         if self.options.state_mb is not None:
             arguments += [f"--state-mb={self.options.state_mb}"]
+            arguments += [f"--owners={self.options.parallelism}"]
+            arguments += [f"--seeded-rate={self.options.seeded_rate}"]
         return arguments
 
     def run_program(self, program: str, subcommand: str, arguments: list[str]) -> int:
-        variables = self.services.get_store_variables()
+        variables = self.services.store.get_client_variables()
         if self.services.has_tls:
             variables["BRAID_CA_FILE"] = str(self.services.certificate_file)
             variables["BRAID_TOKEN"] = os.environ["BRAID_ADMIN_TOKEN"]
         command = [str(BIN_DIRECTORY / program), subcommand, *arguments]
-        log_file = self.options.output_directory / f"{self.options.name}-{subcommand}.log"
-        with open(log_file, "ab") as log:
+        log_name = f"{self.options.name}-{subcommand}-{self.options.host}.log"
+        with open(self.options.output_directory / log_name, "ab") as log:
             return subprocess.call(command, env=os.environ | variables, stdout=log, stderr=log)
 
     def run_scale_command(self, subcommand: str, arguments: list[str]) -> int:
@@ -112,19 +117,25 @@ class Clients:
         return self.run_program("braid-scale", subcommand, topic + arguments)
 
     def sleep_until(self, second: int) -> None:
-        time.sleep(max(0, self.options.start_at + second - time.time()))
+        time.sleep(max(0, self.start_at + second - time.time()))
 
     def produce_load(self) -> int:
         hosts = self.inventory.list_hosts("producer")
         share = [f"--producer={hosts.index(self.options.host)}", f"--producers={len(hosts)}"]
         return self.run_scale_command("produce", self.format_load_arguments() + share)
 
+    def verify_topics(self) -> int:
+        hosts = self.inventory.list_hosts("verifier")
+        arguments = ["--job", self.options.name, f"--timeout={self.options.timeout}"]
+        arguments += [f"--verifier={hosts.index(self.options.host)}", f"--verifiers={len(hosts)}"]
+        return self.run_scale_command("verify", arguments + self.format_load_arguments())
+
     def seed_state(self) -> int:
         options = self.options
         hosts = self.inventory.list_hosts("producer")
         arguments = self.format_job_arguments()
         arguments += [f"--seeder={hosts.index(options.host)}", f"--seeders={len(hosts)}"]
-        arguments += [f"--storage={STORAGE_URI}", f"--start-at={options.start_at}"]
+        arguments += [f"--storage={STORAGE_URI}", f"--start-at={self.start_at}"]
         arguments += [f"--state-mb={options.state_mb}"]
         arguments += [f"--rack-state-mb={entry}" for entry in options.rack_state_mb]
         return self.run_scale_command("seed", arguments)
@@ -141,6 +152,9 @@ class Clients:
         faults = [fault for fault in self.options.faults if fault.kind not in TASK_HOLD_SECONDS]
         arguments += [f"--fault-log={self.write_faults_file('host-faults', faults, None)}"]
         arguments += [f"--clock-error={self.options.clock_error}"]
+        if self.options.replace_after is not None:
+            workers = {worker for fault in faults for worker in fault.list_workers(self.inventory)}
+            arguments += [f"--replaced-worker={worker}" for worker in sorted(workers)]
         if self.options.fault_log:
             arguments += [f"--fault-log={self.options.fault_log}"]
         return self.run_scale_command("measure", arguments)
@@ -170,7 +184,7 @@ class Clients:
         faults_file = options.output_directory / f"{options.name}-{name}.jsonl"
         with open(faults_file, "w") as file:
             for fault in faults:
-                window = fault.describe_window(self.inventory, options.start_at)
+                window = fault.describe_window(self.inventory, self.start_at)
                 print(json.dumps(window), file=file)
             if fault_log:
                 file.write(fault_log.read_text())
@@ -179,4 +193,7 @@ class Clients:
     def inject_fault(self, fault: Fault) -> int:
         self.sleep_until(fault.second)
         self.services.signal_services(PROCESS_SIGNALS[fault.kind])
+        if self.options.replace_after is not None:
+            self.sleep_until(fault.second + self.options.replace_after)
+            self.services.replace_services()
         return 0

@@ -20,6 +20,10 @@ class Fault(NamedTuple):
     kind: str
     target: str
 
+    def list_workers(self, inventory: Inventory) -> list[str]:
+        machines = inventory.select_machines(self.target)
+        return [worker for machine in machines for worker in machine.list_worker_ids()]
+
     def describe_window(self, inventory: Inventory, start_epoch_seconds: int) -> dict[str, object]:
         """Returns this fault's line of the file for `braid-blackbox check --faults`."""
         lead, trail = EXTERNAL_WINDOW_SECONDS if self.kind == "external" else WINDOW_SECONDS
@@ -28,7 +32,7 @@ class Fault(NamedTuple):
             "name": f"{self.kind} {self.target}",
             "start_ms": (start_epoch_seconds + self.second - lead) * 1000,
             "end_ms": (start_epoch_seconds + self.second + trail) * 1000,
-            "workers": [worker for machine in machines for worker in machine.list_worker_ids()],
+            "workers": self.list_workers(inventory),
             "kafka": any(machine.role == "broker" for machine in machines),
         }
 

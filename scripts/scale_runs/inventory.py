@@ -68,4 +68,7 @@ def read_inventory(path: Path) -> Inventory:
     for role in ("broker", "store", "coordinator", "worker"):
         if not inventory.list_hosts(role):
             raise ValueError(f"the inventory {path} has no {role}")
+    store_count = len(inventory.list_hosts("store"))
+    if store_count > 1 and store_count % 2:
+        raise ValueError(f"expected one store or an even number, but {path} has {store_count}")
     return inventory

@@ -34,6 +34,11 @@ class Options(argparse.Namespace):
     measure_option: list[str]
     record_option: list[str]
     clock_error: str
+    seeded_rate: int
+    replace_after: int | None
+    broker_setting: list[str]
+    lead_seconds: int
+    wait_seconds: int
 
     def get_load_seconds(self) -> int:
         periods = [period.split(":") for period in self.load.split(",")]
@@ -43,7 +48,10 @@ class Options(argparse.Namespace):
 def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
-    add("action", choices=("start", "submit", "seed", *LOAD_ACTIONS, "delete", "stop"))
+    add(
+        "action",
+        choices=("all", "start", "submit", "seed", *LOAD_ACTIONS, "replace", "delete", "stop"),
+    )
     add("--inventory", required=True, type=Path, dest="inventory_path", metavar="FILE")
     add("--host", required=True, help="this machine's name in the inventory")
     add("--data-directory", required=True, type=Path)
@@ -66,6 +74,11 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--measure-option", action="append", default=[], help="for `braid-scale measure`")
     add("--record-option", action="append", default=[], help="for `braid-blackbox record`")
     add("--clock-error", default="50ms", help="the largest difference between the clocks")
+    add("--seeded-rate", type=int, default=1000, help="events a second for seeded keys")
+    add("--replace-after", type=int, metavar="SECONDS", help="replaces each lost machine")
+    add("--broker-setting", action="append", default=[], metavar="NAME=VALUE")
+    add("--lead-seconds", type=int, default=30, help="how far ahead `all` sets a time")
+    add("--wait-seconds", type=int, default=1800, help="for the store, and for other machines")
     return parser
 
 
@@ -83,8 +96,14 @@ def parse_options(description: str, arguments: list[str]) -> Options:
         parser.error(f"the action {options.action} needs --start-at and --load START:SECONDS:RATE")
     if options.action == "seed" and not (options.start_at and options.state_mb is not None):
         parser.error("the action seed needs --start-at and --state-mb")
-    if options.action == "seed" and not options.inventory.list_hosts("producer"):
-        parser.error("the action seed needs a producer in the inventory")
+    if options.action == "all" and not (has_load and options.inventory.list_hosts("driver")):
+        parser.error("the action all needs --load START:SECONDS:RATE, and a driver")
+    if options.action in ("seed", "all") and not options.inventory.list_hosts("producer"):
+        parser.error(f"the action {options.action} needs a producer in the inventory")
+    if options.state_mb is not None and options.parallelism is None:
+        parser.error("--state-mb needs --parallelism")
+    if not re.fullmatch(r"[\w-]+", options.name, re.ASCII):
+        parser.error(f"--name must have only letters, digits, - and _, but is {options.name!r}")
     if options.readers < 1:
         parser.error(f"--readers must be positive, but is {options.readers}")
     if not options.inventory.list_roles(options.host):

@@ -1,20 +1,33 @@
 """The processes that stay on a machine from `start` to `stop`."""
 
 import os
+import shutil
+import signal
 import subprocess
 import sys
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from scale_runs import machine_sampler, thread_sampler
 from scale_runs.inventory import Machine, format_node_id
 from scale_runs.options import Options
+from scale_runs.store import BUCKET, Store
 from scale_runs.thread_report import write_thread_report
 
 BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "bin"
 BROKER_PORT = 9092
 HEAP_PERCENT = 60
-STORAGE_URI = "s3://braid/cluster"
+STORAGE_URI = f"s3://{BUCKET}/cluster"
+EXIT_POLL_SECONDS = 0.1
+
+
+def has_open_files(pid: int) -> bool:
+    """A killed process loses its command line before its last thread releases its ports."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        threads = os.listdir(f"/proc/{pid}/task")
+        return len(threads) > 1 or bool(os.listdir(f"/proc/{pid}/fd"))
+    return False
 
 
 class Services:
@@ -28,18 +41,11 @@ class Services:
         self.has_tls = "BRAID_CLUSTER_SECRET" in os.environ
         self.certificate_file = self.data_directory / "ca.pem"
         self.thread_samples_file = self.data_directory / "threads.log"
-        self.store_address = f"{options.inventory.list_hosts('store')[0]}:{options.first_port - 1}"
+        self.store = Store(options)
 
     def format_url(self, host: str) -> str:
         """Returns the URL of the first node of `host`."""
         return f"{'https' if self.has_tls else 'http'}://{host}:{self.options.first_port}"
-
-    def get_store_variables(self) -> dict[str, str]:
-        return {
-            "AWS_ENDPOINT_URL": f"http://{self.store_address}",
-            "AWS_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
-        }
 
     def format_addresses(self, role: str, port: int) -> str:
         return ",".join(f"{host}:{port}" for host in self.options.inventory.list_hosts(role))
@@ -48,19 +54,34 @@ class Services:
         # The last argument only identifies the process for signal_services.
         command = [sys.executable, machine_sampler.__file__, f"{self.data_directory}/"]
         self.start_process(f"machine-{self.options.host}", command, {})
-        for machine in self.options.inventory.select_machines(self.options.host):
+        machines = self.options.inventory.select_machines(self.options.host)
+        for machine in sorted(machines, key=lambda machine: machine.role != "store"):
             match machine.role:
                 case "broker":
                     self.start_broker()
                 case "store":
                     self.start_store()
                 case "coordinator" | "worker":
+                    if machine.role == "coordinator":
+                        self.store.create_bucket()
                     for index in range(machine.worker_count):
                         self.start_node(machine, index)
                     self.start_thread_sampler(machine)
                 case "driver" | "recorder" | "producer" if self.has_tls:
                     command = [str(BIN_DIRECTORY / "braid"), "ca-certificate"]
                     self.certificate_file.write_bytes(subprocess.check_output(command))
+
+    def replace_services(self) -> None:
+        """Kills what still runs, and starts it again. Nodes get empty data directories."""
+        pids = self.list_running_pids()
+        self.signal_services(signal.SIGKILL)
+        while any(map(has_open_files, pids)):
+            time.sleep(EXIT_POLL_SECONDS)
+        for machine in self.options.inventory.select_machines(self.options.host):
+            for index in range(machine.worker_count):
+                directory = self.data_directory / format_node_id(machine.host, index)
+                shutil.rmtree(directory, ignore_errors=True)
+        self.start_services()
 
     def list_running_pids(self) -> list[int]:
         """Returns each recorded process whose arguments still name the data directory."""
@@ -78,11 +99,11 @@ class Services:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
-    def report_threads(self) -> None:
+    def report_threads(self, start: int) -> None:
         """Writes the CPU time of this machine's nodes during the load, by thread."""
         options = self.options
         if self.thread_samples_file.exists():
-            start, end = options.start_at, options.start_at + options.get_load_seconds()
+            end = start + options.get_load_seconds()
             report_file = options.output_directory / f"{options.name}-threads-{options.host}.log"
             with open(report_file, "w") as output:
                 pids = self.list_running_pids()
@@ -97,6 +118,10 @@ class Services:
     def start_process(
         self, name: str, command: list[str], variables: dict[str, str], log_file: Path | None = None
     ) -> None:
+        """Starts `command`, unless the process `name` still runs."""
+        pid_file = self.data_directory / f"{name}.pid"
+        if pid_file.exists() and int(pid_file.read_text()) in self.list_running_pids():
+            return
         with open(log_file or self.options.output_directory / f"{name}.log", "ab") as log:
             process = subprocess.Popen(
                 command,
@@ -106,27 +131,18 @@ class Services:
                 stderr=log,
                 start_new_session=True,
             )
-        (self.data_directory / f"{name}.pid").write_text(str(process.pid))
+        pid_file.write_text(str(process.pid))
 
     def start_broker(self) -> None:
         command = ["java", "-cp", f"{BIN_DIRECTORY.parent}/lib/*"]
         command += ["dev.braid.localkafka.StartBroker", str(self.data_directory / "kafka")]
         command += [self.options.host, ",".join(self.options.inventory.list_hosts("broker"))]
-        subprocess.run(command, check=True)
+        subprocess.run(command + self.options.broker_setting, check=True)
 
     def start_store(self) -> None:
-        directory = self.data_directory / "minio"
-        (directory / "braid").mkdir(parents=True, exist_ok=True)
-        variables = {
-            "MINIO_FS_OSYNC": "on",
-            "MINIO_UPDATE": "off",
-            "MINIO_BROWSER": "off",
-            "MINIO_SCANNER_SPEED": "slowest",
-            "MINIO_ROOT_USER": os.environ["AWS_ACCESS_KEY_ID"],
-            "MINIO_ROOT_PASSWORD": os.environ["AWS_SECRET_ACCESS_KEY"],
-        }
-        command = [self.options.minio, "server", "--address", self.store_address, str(directory)]
-        self.start_process("minio", command, variables)
+        self.store.get_directory(self.options.host).mkdir(exist_ok=True)
+        command, variables = self.store.build_server_command(), self.store.get_server_variables()
+        self.start_process(f"minio-{self.options.host}", command, variables)
 
     def start_node(self, machine: Machine, index: int) -> None:
         """Starts one of the machine's nodes, which share its cores and memory equally."""
@@ -139,7 +155,8 @@ class Services:
             f"-XX:MaxRAMPercentage={HEAP_PERCENT / machine.worker_count:.1f}",
             os.environ.get("BRAID_JAVA_OPTIONS", ""),
         ]
-        variables = self.get_store_variables() | {"BRAID_JAVA_OPTIONS": " ".join(java_options)}
+        variables = self.store.get_client_variables()
+        variables["BRAID_JAVA_OPTIONS"] = " ".join(java_options)
         coordinators = self.format_addresses("coordinator", self.options.first_port + 1)
         command = [str(BIN_DIRECTORY / "braid"), machine.role, "--id", node_id]
         command += ["--coordinators", coordinators, "--storage", STORAGE_URI]

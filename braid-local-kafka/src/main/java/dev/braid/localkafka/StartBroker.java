@@ -1,5 +1,7 @@
 package dev.braid.localkafka;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,13 +24,19 @@ public final class StartBroker {
       System.exit(2);
       return;
     }
-    broker.start();
+    broker.start(parseOverrides(List.of(arguments)));
+  }
+
+  static Map<String, String> parseOverrides(List<String> arguments) {
+    Map<String, String> overrides = new HashMap<>();
+    arguments.stream().skip(3).map(setting -> setting.split("=", 2)).forEach(parts -> overrides.put(parts[0], parts[1]));
+    return overrides;
   }
 
   static KafkaBroker parseArguments(List<String> arguments) {
-    if (arguments.size() != 3) {
+    if (arguments.size() < 3 || !arguments.stream().skip(3).allMatch(setting -> setting.contains("="))) {
       throw new IllegalArgumentException(
-          "Expected the arguments DIRECTORY HOST ALL_HOSTS, but got " + arguments);
+          "Expected the arguments DIRECTORY HOST ALL_HOSTS [SETTING=VALUE]..., but got " + arguments);
     }
     List<String> hosts = Arrays.asList(arguments.get(2).split(",", -1));
     int nodeId = hosts.indexOf(arguments.get(1));

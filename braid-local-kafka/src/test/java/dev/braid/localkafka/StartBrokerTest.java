@@ -1,5 +1,6 @@
 package dev.braid.localkafka;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -18,6 +19,11 @@ class StartBrokerTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> StartBroker.parseArguments(List.of("kafka", "k3", "k0,k1")))
         .withMessage("HOST 'k3' is not in ALL_HOSTS [k0, k1]");
+  }
+
+  @Test
+  void furtherArgumentsOverrideSettings() {
+    assertThat(StartBroker.parseOverrides(List.of("kafka", "k0", "k0", "log.retention.ms=5"))).containsExactly(Map.entry("log.retention.ms", "5"));
   }
 
   @Test

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks P3 and P4 of the main job. Only an injected fault excuses a delay or a new epoch. A move
- * that Braid has planned does not, unless a fault has hit the task's worker.
+ * that Braid has planned does not, unless a fault has hit the task's worker. A task that ends on a lost worker's replacement may have one more epoch, but no delay.
  */
 final class FaultChecker {
   private static final long DELAY_LIMIT_MILLIS = 2000;
@@ -35,6 +35,7 @@ final class FaultChecker {
   }
 
   private final TaskLayout finalTasks;
+  private final Set<String> replacedWorkers;
   private final PromiseViolations violations;
   private final List<Outage> globalOutages = new ArrayList<>();
   private final Map<String, List<Outage>> outagesByTask = new HashMap<>();
@@ -46,8 +47,10 @@ final class FaultChecker {
       List<LoggedFault> faults,
       List<TaskRecovery> recoveries,
       TaskLayout finalTasks,
+      Set<String> replacedWorkers,
       PromiseViolations violations) {
     this.finalTasks = finalTasks;
+    this.replacedWorkers = replacedWorkers;
     this.violations = violations;
     faults.forEach(this::addFault);
     recoveries.forEach(recovery -> addRecovery(recovery, faults));
@@ -61,11 +64,16 @@ final class FaultChecker {
     int causedCount = 0;
     int otherCount = 0;
     int movedTaskCount = 0;
+    int rebalancedCount = 0;
     for (TaskInfo task : finalTasks.getTasks()) {
       TaskInfo initial = initialTasks.getTask(task.id());
       int restartCount = task.epoch() - initial.epoch();
       int excusedCount = Math.min(restartCount, causedRestartsByTask.getOrDefault(task.id(), 0));
       causedCount += excusedCount;
+      if (restartCount > excusedCount && isOnReplacement(task)) {
+        rebalancedCount++;
+        restartCount--;
+      }
       otherCount += restartCount - excusedCount;
       if (restartCount > excusedCount) {
         movedTaskCount++;
@@ -87,13 +95,14 @@ final class FaultChecker {
     int taskCount = finalTasks.getTasks().size();
     return String.format(
         Locale.ROOT,
-        "restarts: %d by faults, %d without a fault %s; %d of %d tasks (%.2f%%) moved without a fault; healthy workers revoked: %s",
+        "restarts: %d by faults, %d without a fault %s; %d of %d tasks (%.2f%%) moved without a fault; %d moved to replacements; healthy workers revoked: %s",
         causedCount,
         otherCount,
         otherRestartsByCause,
         movedTaskCount,
         taskCount,
         100.0 * movedTaskCount / taskCount,
+        rebalancedCount,
         revokedHealthyWorkers);
   }
 
@@ -141,7 +150,7 @@ final class FaultChecker {
       globalOutages.add(outage);
     } else {
       finalTasks.getTasks().stream()
-          .filter(task -> fault.hitsTask(task.id(), task.worker()))
+          .filter(task -> fault.hitsTask(task.id(), isOnReplacement(task) ? null : task.worker()))
           .forEach(task -> addOutage(task.id(), outage));
     }
   }
@@ -172,6 +181,10 @@ final class FaultChecker {
         }
       }
     }
+  }
+
+  private boolean isOnReplacement(TaskInfo task) {
+    return task.worker() != null && replacedWorkers.contains(task.worker());
   }
 
   private void addOutage(String task, Outage outage) {

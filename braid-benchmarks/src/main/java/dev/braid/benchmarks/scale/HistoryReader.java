@@ -35,7 +35,7 @@ final class HistoryReader implements AutoCloseable {
    * @param seededRowCount the number of seeded rows that each owner has at least
    * @param clockError the most by which a worker's wall clock is ahead of this machine's
    */
-  record Settings(String hotKey, int ownerCount, int seededRowCount, Duration clockError) {}
+  record Settings(String hotKey, int ownerCount, int seededRowCount, int seededUpdateCount, Duration clockError) {}
 
   private final ReaderPool readers;
   private final TrackedEvents events;
@@ -103,7 +103,7 @@ final class HistoryReader implements AutoCloseable {
             Promise.P1,
             "the seeded rows of "
                 + TaskLayout.formatOwner(view, owner)
-                + " are unavailable in the end");
+                + " are unavailable or lack an update in the end");
       }
     }
   }
@@ -196,25 +196,35 @@ final class HistoryReader implements AutoCloseable {
     return incompleteKeys.build().toArray();
   }
 
-  /** Reads a random seeded row of each owner, and returns the owners that gave no answer. */
+  /**
+   * Reads a random seeded row of each owner, half of the time one that gets an update. Returns the
+   * owners that gave no answer, or one from before that update.
+   */
   private int[] readSeededKeys(View view, int[] owners) {
-    int number = ThreadLocalRandom.current().nextInt(settings.seededRowCount());
+    SeededUpdates updates = new SeededUpdates(settings.ownerCount(), settings.seededUpdateCount());
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int number = random.nextInt(updates.updateCount() > 0 && random.nextBoolean() ? updates.countUpdatedRows() : settings.seededRowCount());
     List<SeededRows> targets =
         Arrays.stream(owners)
             .mapToObj(owner -> new SeededRows(view, owner, settings.ownerCount()))
             .toList();
     ReaderPool.Reply reply =
         readers.readRows(view, targets.stream().map(rows -> rows.formatKey(number)).toList());
-    IntStream.Builder unavailableOwners = IntStream.builder();
+    IntStream.Builder pendingOwners = IntStream.builder();
     for (int index = 0; index < owners.length; index++) {
       Row row = getRow(reply, index);
       if (row.equals(Row.UNAVAILABLE)) {
-        unavailableOwners.add(owners[index]);
+        pendingOwners.add(owners[index]);
         continue;
       }
       seededRowCount.increment();
-      Row expected = targets.get(index).createRow(number);
-      if (!row.equals(expected)) {
+      Row expected = updates.createFinalRow(view, owners[index], number);
+      if (row.equals(expected)) {
+        continue;
+      }
+      if (row.equals(targets.get(index).createRow(number))) {
+        pendingOwners.add(owners[index]);
+      } else {
         violations.addViolation(
             Promise.P5,
             "seeded row %d of %s from %s is %s, expected %s"
@@ -226,7 +236,7 @@ final class HistoryReader implements AutoCloseable {
                     expected));
       }
     }
-    return unavailableOwners.build().toArray();
+    return pendingOwners.build().toArray();
   }
 
   private void readHotKey() {

@@ -1,5 +1,8 @@
 package dev.braid.benchmarks.scale;
 
+import java.time.Duration;
+import dev.braid.cli.Deadline;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.load.KafkaEventWriter;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +16,8 @@ import picocli.CommandLine.Option;
 
 /** The input topic. */
 final class InputOptions {
+  private static final Duration BROKER_TIMEOUT = Duration.ofMinutes(3);
+
   @Option(
       names = "--kafka",
       required = true,
@@ -33,8 +38,18 @@ final class InputOptions {
     return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, kafka));
   }
 
+  /** Waits for all brokers first, since a new topic gets partitions only on those that have joined. */
   void createMissingTopic() throws InterruptedException, ExecutionException {
     try (Admin admin = createAdmin()) {
+      if (admin.listTopics().names().get().contains(topic)) {
+        return;
+      }
+      Deadline deadline = new Deadline(BROKER_TIMEOUT);
+      while (admin.describeCluster().nodes().get().size() < kafka.split(",", -1).length) {
+        if (!deadline.waitForRetry()) {
+          throw new CommandException("not all brokers of --kafka have joined after " + BROKER_TIMEOUT);
+        }
+      }
       NewTopic input = new NewTopic(topic, Optional.of(partitionCount), Optional.empty());
       admin.createTopics(List.of(input)).all().get();
     } catch (ExecutionException failure) {

@@ -1,5 +1,7 @@
 package dev.braid.benchmarks.scale;
 
+import java.util.Objects;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.Workload;
 import java.time.Duration;
@@ -44,6 +46,28 @@ final class LoadOptions {
       names = "--state-mb",
       description = "The option of `seed`. Pass it exactly if the job was seeded.")
   @Nullable Double seededMegabytes;
+
+  @Option(names = "--owners", description = "The job's --parallelism. Required with --state-mb.")
+  private int ownerCount;
+
+  @Option(names = "--seeded-rate", description = "Further events a second, each for another seeded key of each view.")
+  int seededUpdatesPerSecond = 1000;
+
+  int countSeededRows() {
+    return SeededRows.countRows(Objects.requireNonNullElse(seededMegabytes, 0.0));
+  }
+
+  /** The updates end early if every seeded row has had one. */
+  SeededUpdates createSeededUpdates() {
+    if (seededUpdatesPerSecond < 0 || (seededMegabytes != null && ownerCount < 1)) {
+      throw new CommandException(
+          "--seeded-rate (%d) must not be negative, and --state-mb needs a positive --owners (%d)"
+              .formatted(seededUpdatesPerSecond, ownerCount));
+    }
+    return new SeededUpdates(
+        Math.max(1, ownerCount),
+        Math.toIntExact(Math.min((long) seededUpdatesPerSecond * getDurationSeconds(), (long) countSeededRows() * ownerCount)));
+  }
 
   EventGenerator createGenerator() {
     return new EventGenerator(

@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.scale;
 
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.scale.PromiseViolations.Promise;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
@@ -59,6 +60,9 @@ final class MeasureCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description = "Faults of other programs, as for braid-blackbox check. It is read at the end.")
   private List<Path> faultLogs = new ArrayList<>();
+
+  @Option(names = "--replaced-worker", paramLabel = "ID", description = "A worker that is lost, and replaced under the same id.")
+  private List<String> replacedWorkers = new ArrayList<>();
 
   @Option(
       names = "--clock-error",
@@ -140,6 +144,7 @@ final class MeasureCommand implements Callable<Integer> {
             faults,
             entries.valueStream().map(TaskRecovery::parseRecovery).toList(),
             finalTasks,
+ Set.copyOf(replacedWorkers),
             violations);
     output.println(checker.checkRestarts(initialTasks));
     for (Channel channel : Channel.values()) {

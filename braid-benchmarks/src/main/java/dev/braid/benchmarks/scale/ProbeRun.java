@@ -53,11 +53,9 @@ final class ProbeRun {
     TimedEventWriter trackedWriter = events.createWriter(input.openProbeWriter());
     Function<View, RowChecker> checkers =
         RowChecker.createCheckers(events, trackedWriter::getSentCount, violations);
-    int seededRowCount =
-        SeededRows.countRows(Objects.requireNonNullElse(load.seededMegabytes, 0.0));
     HistoryReader.Settings settings =
         new HistoryReader.Settings(
-            hotKeyProbes.formatKey(), ownerCount, seededRowCount, clockError);
+            hotKeyProbes.formatKey(), ownerCount, load.countSeededRows(), load.createSeededUpdates().updateCount(), clockError);
     ExecutorService executor = Executors.newCachedThreadPool();
     try (ProbeReader probeReader = new ProbeReader(probes, hotKeyProbes, readers);
         HistoryReader historyReader =

@@ -55,10 +55,26 @@ final class ProduceCommand implements Callable<Integer> {
       new Thread(outcome, "period-" + outcomes.size()).start();
       nextIndex += period.countEvents();
     }
+    SeededUpdates updates = load.createSeededUpdates();
+    if (updates.updateCount() > 0) {
+      spec.commandLine().getOut().println(writeSeededUpdates(updates));
+    }
     for (FutureTask<String> outcome : outcomes) {
       spec.commandLine().getOut().println(outcome.get());
     }
     return 0;
+  }
+
+  private String writeSeededUpdates(SeededUpdates updates) throws InterruptedException {
+    KafkaEventWriter writer = new KafkaEventWriter(input.kafka, input.topic, Partitioning.ROUND_ROBIN, updates::encodeEvent);
+    load.sleepUntil(Duration.ZERO);
+    LoadRunner runner =
+        LoadRunner.startLoad(
+            index -> SeededUpdates.createEvent(index * producerCount + producerIndex),
+            (load.seededUpdatesPerSecond + producerCount - 1) / producerCount,
+            (updates.updateCount() - producerIndex + producerCount - 1L) / producerCount,
+            List.of(writer));
+    return "wrote %d updates of seeded keys".formatted(runner.awaitCompletion());
   }
 
   /** Writes every {@code producerCount}-th event of the period, and describes how that went. */

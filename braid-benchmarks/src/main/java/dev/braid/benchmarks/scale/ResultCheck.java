@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.scale;
 
+import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.load.IdentifierFormat;
 import dev.braid.cli.pollenfeed.ExpectedRows;
 import dev.braid.cli.pollenfeed.JobInstance;
@@ -11,7 +12,7 @@ import java.io.PrintWriter;
 import java.util.List;
 
 /** Compares a job's result topics with its input, whose sellers are below {@code sellerLimit}. */
-record ResultCheck(String kafka, String jobName, int sellerLimit) {
+record ResultCheck(String kafka, String jobName, int sellerLimit, PartitionShare share) {
   /** Runs while the topics are being read. */
   interface InputCounter {
     /** Counts the whole input, and returns no sooner than its last event is due. */
@@ -24,7 +25,7 @@ record ResultCheck(String kafka, String jobName, int sellerLimit) {
     ExpectedRows expectedRows = new ExpectedRows(sellerLimit, IdentifierFormat.PREFIXED);
     try (ResultVerifier verifier =
         new ResultVerifier(
-            kafka, JobInstance.ofName(jobName), expectedRows, new Violations(), listener)) {
+            kafka, JobInstance.ofName(jobName), expectedRows, new Violations(), listener, share)) {
       counter.countInput(expectedRows);
       Verification verification = verifier.verifyResults(List.of());
       output.printf(

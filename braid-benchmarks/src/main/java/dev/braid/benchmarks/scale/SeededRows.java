@@ -18,7 +18,7 @@ import org.apache.kafka.common.utils.Utils;
 
 /**
  * The rows that {@code seed} gives one of a view's {@code ownerCount} owners. Each is a pure
- * function of its number, so nobody stores them. No event has their keys.
+ * function of its number, so nobody stores them. Only {@link SeededUpdates} have their keys.
  */
 record SeededRows(View view, int owner, int ownerCount) {
   /** The stored size of one row, with its share of the index. */
@@ -70,6 +70,28 @@ record SeededRows(View view, int owner, int ownerCount) {
 
   String formatKey(int number) {
     return new String(encodeKey(number), StandardCharsets.US_ASCII);
+  }
+
+  /**
+   * Returns {@code number * ownerCount + owner} for a result of {@link #formatKey}. For any other
+   * key the result is arbitrary.
+   */
+  static long decodeIndex(String key, int ownerCount) {
+    long hash;
+    try {
+      hash = ByteBuffer.wrap(Base64.getUrlDecoder().decode(key.substring(0, 12))).getLong();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException otherKey) {
+      return -1;
+    }
+    // These steps invert the finalizer of MurmurHash3.
+    hash = (hash ^ (hash >>> 33)) * 0x9cb4b2f8129337dbL;
+    hash = (hash ^ (hash >>> 33)) * 0x4f74430c22a54005L;
+    hash ^= hash >>> 33;
+    return (hash & 0xffffffffL) * ownerCount + ((hash >>> Integer.SIZE) - 1) / 2;
+  }
+
+  static boolean isSeededKey(String key) {
+    return key.length() == RANDOM_KEY_BYTES / 3 * 4;
   }
 
   Row createRow(int number) {

@@ -21,6 +21,7 @@ class FaultCheckerTest {
       new TaskRecovery("planned_move", "b", List.of("source-1"), 11_000, 15_000);
 
   private final PromiseViolations violations = new PromiseViolations();
+  private Set<String> replacedWorkers = Set.of();
 
   @Test
   void faultExcusesTheRestartAndTheDelayOfItsOwnTask() {
@@ -41,6 +42,18 @@ class FaultCheckerTest {
     assertThat(checker.checkDelays(createProbes(1, 11_000), Channel.HTTP)).endsWith("/2101");
     assertThat(violations.listViolatedPromises()).containsExactly(Promise.P3, Promise.P4);
     assertThat(violations.getExitCode()).isEqualTo(PromiseViolations.TIMING_EXIT_CODE);
+  }
+
+  @Test
+  void replacementExcusesOneMoveToItButNoDelay() {
+    replacedWorkers = Set.of("c");
+    FaultChecker checker = createChecker(createLayout(2, 2), RECOVERY, MOVE);
+
+    assertThat(checker.checkRestarts(createLayout(1, 1))).contains("1 moved to replacements");
+    checker.checkDelays(createProbes(1, 11_000), Channel.HTTP);
+    assertThat(violations.listViolatedPromises()).containsExactly(Promise.P3);
+    assertThat(createChecker(createLayout(2, 3), RECOVERY).checkRestarts(createLayout(1, 1)))
+        .contains("1 by faults, 1 without");
   }
 
   @Test
@@ -89,7 +102,7 @@ class FaultCheckerTest {
   }
 
   private FaultChecker createChecker(TaskLayout finalTasks, TaskRecovery... recoveries) {
-    return new FaultChecker(List.of(KILL), List.of(recoveries), finalTasks, violations);
+    return new FaultChecker(List.of(KILL), List.of(recoveries), finalTasks, replacedWorkers, violations);
   }
 
   /** Returns ten probes in two partitions, of which only {@code lateProbe} exceeds the limit. */

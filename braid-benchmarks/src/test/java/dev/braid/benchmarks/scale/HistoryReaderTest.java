@@ -37,7 +37,7 @@ class HistoryReaderTest {
             events,
             RowChecker.createCheckers(events, events::countEvents, violations),
             violations,
-            new HistoryReader.Settings("s-0", 4, 10, Duration.ZERO))) {
+            new HistoryReader.Settings("s-0", 4, 10, 0, Duration.ZERO))) {
       reader.checkFinalRows(Duration.ZERO);
     }
 

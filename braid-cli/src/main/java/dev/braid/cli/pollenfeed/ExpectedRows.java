@@ -1,5 +1,6 @@
 package dev.braid.cli.pollenfeed;
 
+import java.util.function.Predicate;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventType;
 import dev.braid.cli.load.IdentifierFormat;
@@ -13,6 +14,7 @@ import java.util.function.LongFunction;
 public final class ExpectedRows {
   private final IdentifierFormat identifiers;
   private final Map<View, RowArray> rowsByView = new EnumMap<>(View.class);
+  private final Map<View, Long> removedEventCounts = new EnumMap<>(View.class);
   private long eventCount;
 
   /** {@code sellerCount} exceeds every seller in the input. */
@@ -37,6 +39,23 @@ public final class ExpectedRows {
               }
             });
     eventCount += count;
+  }
+
+  /** Expects no row for the keys of {@code view} that do not match {@code isRetained}. */
+  public void retainKeys(View view, Predicate<String> isRetained) {
+    RowArray rows = getRows(view);
+    for (int key = 0; key < rows.getKeyCount(); key++) {
+      long version = rows.getRow(key).version();
+      if (version > 0 && !isRetained.test(identifiers.formatIdentifier(view.getKeyPrefix(), key))) {
+        removedEventCounts.merge(view, version, Long::sum);
+        rows.setRow(key, Row.ABSENT);
+      }
+    }
+  }
+
+  /** Returns the number of events that the expected rows of {@code view} cover. */
+  long getEventCount(View view) {
+    return eventCount - removedEventCounts.getOrDefault(view, 0L);
   }
 
   long getEventCount() {

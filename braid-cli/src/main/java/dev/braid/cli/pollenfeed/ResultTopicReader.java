@@ -16,7 +16,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads every {@code readerCount}-th partition of one view's result topic from its start, with
+ * Reads a share of the partitions of one view's result topic from its start, with
  * {@code read_committed}, on its own thread.
  */
 final class ResultTopicReader {
@@ -27,8 +27,7 @@ final class ResultTopicReader {
   private final View view;
   private final ViewVerifier verifier;
   private final RowListener listener;
-  private final int readerIndex;
-  private final int readerCount;
+  private final PartitionShare share;
   private final Map<TopicPartition, Long> lastRowOffsets = new HashMap<>();
   private final Map<TopicPartition, CommitTimes> commitTimes = new HashMap<>();
   private final FutureTask<Map<TopicPartition, Long>> task = new FutureTask<>(this::readTopic);
@@ -40,10 +39,8 @@ final class ResultTopicReader {
       View view,
       ViewVerifier verifier,
       RowListener listener,
-      int readerIndex,
-      int readerCount) {
-    this.readerIndex = readerIndex;
-    this.readerCount = readerCount;
+      PartitionShare share) {
+    this.share = share;
     this.kafka = kafka;
     this.view = view;
     this.verifier = verifier;
@@ -51,7 +48,7 @@ final class ResultTopicReader {
   }
 
   void startReading() {
-    Thread thread = new Thread(task, "reader-" + readerIndex + "-" + verifier.getTopic());
+    Thread thread = new Thread(task, "reader-" + share.index() + "-" + verifier.getTopic());
     thread.setDaemon(true);
     thread.start();
   }
@@ -80,7 +77,7 @@ final class ResultTopicReader {
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(verifier.getTopic()).stream()
-              .filter(info -> info.partition() % readerCount == readerIndex)
+              .filter(info -> share.hasPartition(info.partition()))
               .map(info -> new TopicPartition(info.topic(), info.partition()))
               .toList();
       if (partitions.isEmpty()) {
@@ -117,8 +114,10 @@ final class ResultTopicReader {
             arrivalNanos);
       }
       for (ConsumerRecord<byte[], byte[]> record : partitionRecords) {
-        int key = verifier.parseKey(new String(record.key(), StandardCharsets.UTF_8));
+        String keyText = new String(record.key(), StandardCharsets.UTF_8);
+int key = verifier.parseKey(keyText);
         Row row = Row.parseRow(record.value());
+        if (key < 0 && listener.acceptUnnumberedRow(view, keyText, row)) { continue; }
         if (verifier.acceptTopicRow(key, row)) {
           listener.acceptRow(
               view,

@@ -51,6 +51,11 @@ public final class ResultVerifier implements AutoCloseable {
       ExpectedRows expectedRows,
       Violations violations,
       RowListener topicListener) {
+    this(kafka, job, expectedRows, violations, topicListener, PartitionShare.ALL);
+  }
+
+  /** Reads only {@code share}. {@code expectedRows} must in the end have only its keys. */
+  public ResultVerifier(String kafka, JobInstance job, ExpectedRows expectedRows, Violations violations, RowListener topicListener, PartitionShare share) {
     this.violations = violations;
     this.expectedRows = expectedRows;
     int readerCount =
@@ -67,7 +72,7 @@ public final class ResultVerifier implements AutoCloseable {
                           .mapToObj(
                               index ->
                                   new ResultTopicReader(
-                                      kafka, view, verifier, topicListener, index, readerCount))
+                                      kafka, view, verifier, topicListener, share.selectPart(index, readerCount)))
                           .toList());
                 })
             .toList();
@@ -123,7 +128,7 @@ public final class ResultVerifier implements AutoCloseable {
     while (hasProgress) {
       long versionSum = verifier.getTopicVersionSum();
       hasProgress =
-          versionSum < expectedRows.getEventCount()
+          versionSum < expectedRows.getEventCount(verifier.getView())
               && new Deadline(PROGRESS_TIMEOUT)
                   .waitUntil(() -> verifier.getTopicVersionSum() > versionSum);
     }

@@ -7,6 +7,11 @@ public interface RowListener {
 
   void acceptRow(View view, int key, Row row, long arrivalNanos);
 
+  /** Takes a row whose {@code key} stands for no number, and returns whether the input has it. */
+  default boolean acceptUnnumberedRow(View view, String key, Row row) {
+    return false;
+  }
+
   /**
    * Gets as {@code arrivalNanos} the time at which the reader learned that the row was committed.
    */

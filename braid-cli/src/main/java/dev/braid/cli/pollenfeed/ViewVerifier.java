@@ -35,6 +35,10 @@ final class ViewVerifier {
     topicRows = new RowArray(expectedRows.getKeyCount());
   }
 
+  View getView() {
+ return view;
+ }
+
   String getTopic() {
     return job.getTopic(view);
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.systemtests.OmittedTests;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -37,6 +39,7 @@ class ScaleRunIT {
           "1 producer",
           "1 driver",
           "1 verifier",
+ "3 verifier",
           "2 worker first-rack 2",
           "3 worker second-rack");
 
@@ -55,25 +58,26 @@ class ScaleRunIT {
   }
 
   @Test
-  void runWithFaultsIsTimedAndExact() throws IOException {
+  void runWithFaultsIsTimedAndExact() {
     try {
-      runOnAllHosts("start");
-      runOnAllHosts("submit", "--parallelism=4");
-      runOnAllHosts("seed", "--start-at=1", "--state-mb=0.1", "--rack-state-mb=first-rack=1");
-      runOnAllHosts("submit", "--parallelism=4", "--state-mb=0.1");
-      String start = "--start-at=" + (Instant.now().getEpochSecond() + LEAD_SECONDS);
-      String load = "--load=0:8:2000,2:2:1000";
-      runOnAllHosts("run", start, load, "--state-mb=0.1", "--faults=5:kill:first-rack");
-      runOnAllHosts("report-threads", start, load);
+      runOnAllHosts("all", "--parallelism=4", "--state-mb=0.1", "--rack-state-mb=first-rack=1", "--seeded-rate=100",
+          "--lead-seconds=" + LEAD_SECONDS, "--load=0:8:2000,2:2:1000", "--faults=5:kill:first-rack", "--replace-after=3");
+      Polling.waitUntilAsserted(() -> assertThat(readReport(NETWORK + "2-0.log")).containsSubsequence("joined as session", "joined as session"));
     } finally {
       runOnAllHosts("stop");
     }
 
     // The load has 18,000 events, and the seeding one. Each second adds 1,000 unique probes, 32 hot
     // probes and 2,000 tracked events.
-    assertThat(readReport("scale-verify.log"))
-        .contains("42257 events", " 0 violations", "P2 passed", "P5 passed");
-    assertThat(readReport("scale-measure.log"))
+    int updateCount = 0;
+    for (int host : List.of(1, 3)) {
+      String report = readReport("scale-verify-" + NETWORK + host + ".log");
+      assertThat(report).contains("42257 events", " 0 violations", "P2 passed", "P5 passed");
+      updateCount += Pattern.compile("(\\d+) updates of seeded keys").matcher(report).results().mapToInt(match -> Integer.parseInt(match.group(1))).sum();
+    }
+    // Each of 800 events updates a seeded key in both views.
+    assertThat(updateCount).isEqualTo(1600);
+    assertThat(readReport("scale-measure-" + NETWORK + "1.log"))
         .contains("worker_lost", NETWORK + "2-0", NETWORK + "2-1")
         .contains("P1 passed", "P2 passed", "P5 passed")
         .containsPattern("restarts: [1-9]\\d* by faults")
@@ -119,7 +123,7 @@ class ScaleRunIT {
     assertThat(result.errors()).contains("'1:kill:third-rack' is no host or rack");
   }
 
-  private static void runOnAllHosts(String... arguments) throws IOException {
+  private static void runOnAllHosts(String... arguments) {
     List<CompletableFuture<BraidScript.Result>> executions =
         Stream.of(1, 2, 3)
             .map(
@@ -130,12 +134,7 @@ class ScaleRunIT {
     for (BraidScript.Result result : executions.stream().map(CompletableFuture::join).toList()) {
       assertThat(result.exitCode())
           .as(
-              "%s %s %s %s",
-              result,
-              readReport("scale-submit.log"),
-              readReport("scale-seed.log"),
-              readReport("scale-measure.log"),
-              readReport("scale-verify.log"))
+              "%s %s", result, Stream.of("submit", "seed", "measure", "verify").flatMap(step -> Stream.of(1, 3).map(host -> readReport("scale-" + step + "-" + NETWORK + host + ".log"))).toList())
           .isIn(0, TIMING_EXIT_CODE);
     }
   }
@@ -158,9 +157,9 @@ class ScaleRunIT {
         .runCommand(Stream.concat(Stream.of(arguments), common).toArray(String[]::new));
   }
 
-  private static String readReport(String name) throws IOException {
+  private static String readReport(String name) {
     Path file = directory.resolve("reports").resolve(name);
-    return Files.exists(file) ? Files.readString(file) : "";
+try { return Files.exists(file) ? Files.readString(file) : ""; } catch (IOException failure) { throw new UncheckedIOException(failure); }
   }
 
   private static BraidScript openProgram(Path program) {
