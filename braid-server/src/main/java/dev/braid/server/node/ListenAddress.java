@@ -1,5 +1,6 @@
 package dev.braid.server.node;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Where a node listens, and where others reach that listener.
  *
  * @param port zero selects a free port
- * @param advertised the {@code host:port} that others dial, or null for the bound address
+ * @param advertised the {@code host:port} that others dial, or null for the bound address. An IPv6 host may lack its brackets.
  */
 public record ListenAddress(String host, int port, @Nullable String advertised) {
   private static final int MAX_PORT = 65_535;
@@ -19,6 +20,7 @@ public record ListenAddress(String host, int port, @Nullable String advertised) 
       throw new IllegalArgumentException("port " + port + " is not between 0 and " + MAX_PORT);
     }
     if (advertised != null) {
+      advertised = addBrackets(advertised);
       parse(advertised, null);
     }
   }
@@ -40,6 +42,18 @@ public record ListenAddress(String host, int port, @Nullable String advertised) 
       throw new IllegalArgumentException(message);
     }
     return new ListenAddress(uri.getHost(), uri.getPort(), advertised);
+  }
+
+  /**
+   * A template such as Kubernetes' {@code $(POD_IP):7401} cannot add brackets for IPv6 only. A port
+   * is required, so the last colon always precedes it.
+   */
+  private static String addBrackets(String hostAndPort) {
+    int colon = hostAndPort.lastIndexOf(':');
+    String host = hostAndPort.substring(0, Math.max(0, colon));
+    return NetUtil.isValidIpV6Address(host) && !host.startsWith("[")
+        ? "[" + host + "]" + hostAndPort.substring(colon)
+        : hostAndPort;
   }
 
   /** Returns the socket address to bind. A wildcard needs an advertised address. */

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStartTest {
@@ -127,6 +128,22 @@ class NodeStartTest {
   @ValueSource(strings = {"", "host", "host:", ":1", "host:70000", "http://host:1", "host:1/path"})
   void malformedAddressIsRefused(String address) {
     assertThatIllegalArgumentException().isThrownBy(() -> ListenAddress.parse(address, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fd00::5:7401, [fd00::5]:7401", "[::1]:7401, [::1]:7401", "10.0.0.5:1, 10.0.0.5:1"})
+  void advertisedIpv6AddressNeedsNoBrackets(String advertised, String expected) throws IOException {
+    try (Node worker = startWorker("a", ListenAddress.parse("127.0.0.1:0", advertised))) {
+      assertThat(worker.getNodeAddress()).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"::1", "fd00::5", "fd00::5:", "[::1]"})
+  void advertisedIpv6AddressNeedsAPort(String advertised) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ListenAddress.parse("127.0.0.1:0", advertised))
+        .withMessageContaining("HOST:PORT");
   }
 
   private Node startWorker(String id, ListenAddress nodeAddress) throws IOException {
