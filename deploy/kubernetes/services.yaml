@@ -1,4 +1,5 @@
-# Gives each pod a DNS name. Nodes must find each other before they are ready.
+# Gives each coordinator a DNS name, before it is ready. Workers advertise their IP addresses.
+# With them in it, the service would exceed the 1,000 addresses of an Endpoints object.
 apiVersion: v1
 kind: Service
 metadata:
@@ -6,7 +7,7 @@ metadata:
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
-  selector: { app.kubernetes.io/name: braid }
+  selector: { app.kubernetes.io/name: braid, app.kubernetes.io/component: coordinator }
   ports:
     - { name: https, port: 7400 }
     - { name: nodes, port: 7401 }

@@ -1,12 +1,14 @@
 apiVersion: apps/v1
-kind: StatefulSet
+kind: Deployment
 metadata:
   name: braid-worker
 spec:
-  serviceName: braid-nodes
   replicas: 4
-  podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rollout has at most 20 waves. New pods start first, and take the tasks of those that drain.
+  strategy:
+    rollingUpdate: { maxSurge: 5%, maxUnavailable: 0 }
+  # Kubernetes does not wait for draining pods, so this must cover the drain of one wave.
+  minReadySeconds: 60
   selector:
     matchLabels: { app.kubernetes.io/name: braid, app.kubernetes.io/component: worker }
   template:
@@ -44,6 +46,8 @@ spec:
             - { name: BRAID_HTTP_ADVERTISE, value: "$(POD_IP):7400" }
             - { name: BRAID_RACK, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
             - { name: BRAID_THREADS, valueFrom: { resourceFieldRef: { resource: requests.cpu } } }
+            # The default would be half of the machine's disk, for each pod on it.
+            - { name: BRAID_DISK_CACHE_MIB, value: "32768" }
           ports:
             - { name: https, containerPort: 7400 }
             - { name: nodes, containerPort: 7401 }
@@ -56,7 +60,7 @@ spec:
             failureThreshold: 6
           # No CPU limit: throttling can delay heartbeats past the lease of about 1 s.
           resources:
-            requests: { cpu: "4", memory: 16Gi }
+            requests: { cpu: "4", memory: 16Gi, ephemeral-storage: 36Gi }
             limits: { memory: 16Gi }
           securityContext:
             allowPrivilegeEscalation: false
@@ -70,7 +74,7 @@ spec:
       volumes:
         - { name: config, configMap: { name: braid } }
         - { name: secrets, secret: { secretName: braid-secrets, defaultMode: 0440 } }
-        - { name: cache, emptyDir: {} }
+        - { name: cache, emptyDir: { sizeLimit: 36Gi } }
         - { name: tmp, emptyDir: {} }
 ---
 apiVersion: policy/v1
@@ -78,6 +82,6 @@ kind: PodDisruptionBudget
 metadata:
   name: braid-worker
 spec:
-  maxUnavailable: 1
+  maxUnavailable: 5%
   selector:
     matchLabels: { app.kubernetes.io/name: braid, app.kubernetes.io/component: worker }

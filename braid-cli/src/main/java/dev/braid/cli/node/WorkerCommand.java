@@ -6,6 +6,7 @@ import dev.braid.server.node.WorkerNode;
 import dev.braid.server.node.WorkerOptions;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -28,6 +29,10 @@ public final class WorkerCommand extends NodeCommand {
       description = "Event loops. Default: one for each core.")
   private int loopCount = WorkerOptions.getDefaultLoopCount();
 
+  @Option(names = "--disk-cache-mib", paramLabel = "N",
+      description = "The disk cache's limit. Default: half of the data directory's file system.")
+  private @Nullable Integer diskCacheMebibytes;
+
   @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
@@ -42,6 +47,10 @@ public final class WorkerCommand extends NodeCommand {
 
   @Override
   Node startNode(NodeOptions options) throws IOException {
-    return WorkerNode.start(new WorkerOptions(options, rack, loopCount));
+    if (diskCacheMebibytes != null && diskCacheMebibytes < 1) {
+      throw new IllegalArgumentException("--disk-cache-mib is " + diskCacheMebibytes + ", expected at least 1");
+    }
+    Long diskCacheBytes = diskCacheMebibytes == null ? null : Long.valueOf((long) diskCacheMebibytes << 20);
+    return WorkerNode.start(new WorkerOptions(options, rack, loopCount, diskCacheBytes));
   }
 }

@@ -146,6 +146,19 @@ class NodeStartTest {
         .withMessageContaining("HOST:PORT");
   }
 
+  @Test
+  void diskCacheShrinksToItsConfiguredLimit() throws IOException {
+    NodeOptions options = createOptions("a", FREE_PORT, TestCluster.allocateAddresses(1), directory);
+    Path cacheDirectory = Files.createDirectories(options.dataDirectory().resolve("cache"));
+    for (int index = 0; index < 8; index++) {
+      Files.write(cacheDirectory.resolve("%032x.segment".formatted(index)), new byte[64 << 10]);
+    }
+
+    WorkerNode.start(new WorkerOptions(options, "rack", 1, 200L << 10)).close();
+
+    assertThat(cacheDirectory.toFile().list()).hasSize(3);
+  }
+
   private Node startWorker(String id, ListenAddress nodeAddress) throws IOException {
     NodeOptions options =
         createOptions(id, nodeAddress, TestCluster.allocateAddresses(1), directory);
