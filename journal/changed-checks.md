@@ -317,3 +317,8 @@ No second reader has checked these yet.
 - `StoredSampleIT`, `StoredGapIT` and `ResultTopicUpgradeIT` run `braid cluster fence`, the new upgrade step. Their assertions are unchanged.
 - Two tests of `StopOutcomeIT` compare the committed offset without its metadata, which is no longer empty.
 - `upgrade/second-cluster-displaces-earlier-release --other-secret` required that the second coordinator exits. It now requires that the second cluster runs no task, and names the cause.
+
+## The scale tools
+
+`ScaleRunIT.runWithFaultsIsTimedAndExact` now runs the action `all`, which calls the same steps, with two verifiers and a replacement. It keeps every assertion, for both verifiers.
+`realOwnersAmongStubWorkersAreExact` passes `--coordinators=3 --tls`, which were the defaults. In a run with `--replace-after`, P4 allows one move of a task that ends on a replacement.
