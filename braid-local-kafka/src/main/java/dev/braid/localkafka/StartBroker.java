@@ -1,11 +1,11 @@
 package dev.braid.localkafka;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Starts one broker of a test cluster whose brokers run on separate machines. */
 public final class StartBroker {
@@ -29,14 +29,19 @@ public final class StartBroker {
 
   static Map<String, String> parseOverrides(List<String> arguments) {
     Map<String, String> overrides = new HashMap<>();
-    arguments.stream().skip(3).map(setting -> setting.split("=", 2)).forEach(parts -> overrides.put(parts[0], parts[1]));
+    arguments.stream()
+        .skip(3)
+        .map(setting -> setting.split("=", 2))
+        .forEach(parts -> overrides.put(parts[0], parts[1]));
     return overrides;
   }
 
   static KafkaBroker parseArguments(List<String> arguments) {
-    if (arguments.size() < 3 || !arguments.stream().skip(3).allMatch(setting -> setting.contains("="))) {
+    if (arguments.size() < 3
+        || !arguments.stream().skip(3).allMatch(setting -> setting.contains("="))) {
       throw new IllegalArgumentException(
-          "Expected the arguments DIRECTORY HOST ALL_HOSTS [SETTING=VALUE]..., but got " + arguments);
+          "Expected the arguments DIRECTORY HOST ALL_HOSTS [SETTING=VALUE]..., but got "
+              + arguments);
     }
     List<String> hosts = Arrays.asList(arguments.get(2).split(",", -1));
     int nodeId = hosts.indexOf(arguments.get(1));

@@ -1,10 +1,10 @@
 package dev.braid.localkafka;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class StartBrokerTest {
@@ -23,7 +23,8 @@ class StartBrokerTest {
 
   @Test
   void furtherArgumentsOverrideSettings() {
-    assertThat(StartBroker.parseOverrides(List.of("kafka", "k0", "k0", "log.retention.ms=5"))).containsExactly(Map.entry("log.retention.ms", "5"));
+    assertThat(StartBroker.parseOverrides(List.of("kafka", "k0", "k0", "log.retention.ms=5")))
+        .containsExactly(Map.entry("log.retention.ms", "5"));
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.braid.benchmarks.scale;
 
-import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.pollenfeed.RowListener;
 import java.io.PrintWriter;
 import java.util.HashMap;
@@ -51,7 +51,8 @@ final class DrainCommand implements Callable<Integer> {
         load.countEvents(),
         interpolateMillis(1) - startMillis,
         0.5 * load.countEvents() * 1000 / (interpolateMillis(0.8) - interpolateMillis(0.3)));
-    ResultCheck check = new ResultCheck(input.kafka, job.name, load.sellerCount, PartitionShare.ALL);
+    ResultCheck check =
+        new ResultCheck(input.kafka, job.name, load.sellerCount, PartitionShare.ALL);
     if (!check.verifyTopics(
         rows -> rows.countEvents(load.createGenerator()::generateEvent, load.countEvents()),
         RowListener.NONE,

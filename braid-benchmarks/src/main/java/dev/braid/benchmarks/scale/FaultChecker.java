@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * Checks P3 and P4 of the main job. Only an injected fault excuses a delay or a new epoch. A move
- * that Braid has planned does not, unless a fault has hit the task's worker. A task that ends on a lost worker's replacement may have one more epoch, but no delay.
+ * that Braid has planned does not, unless a fault has hit the task's worker. A task that ends on a
+ * lost worker's replacement may have one more epoch, but no delay.
  */
 final class FaultChecker {
   private static final long DELAY_LIMIT_MILLIS = 2000;

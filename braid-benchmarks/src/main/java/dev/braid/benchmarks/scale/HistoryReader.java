@@ -35,7 +35,12 @@ final class HistoryReader implements AutoCloseable {
    * @param seededRowCount the number of seeded rows that each owner has at least
    * @param clockError the most by which a worker's wall clock is ahead of this machine's
    */
-  record Settings(String hotKey, int ownerCount, int seededRowCount, int seededUpdateCount, Duration clockError) {}
+  record Settings(
+      String hotKey,
+      int ownerCount,
+      int seededRowCount,
+      int seededUpdateCount,
+      Duration clockError) {}
 
   private final ReaderPool readers;
   private final TrackedEvents events;
@@ -203,7 +208,11 @@ final class HistoryReader implements AutoCloseable {
   private int[] readSeededKeys(View view, int[] owners) {
     SeededUpdates updates = new SeededUpdates(settings.ownerCount(), settings.seededUpdateCount());
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    int number = random.nextInt(updates.updateCount() > 0 && random.nextBoolean() ? updates.countUpdatedRows() : settings.seededRowCount());
+    int number =
+        random.nextInt(
+            updates.updateCount() > 0 && random.nextBoolean()
+                ? updates.countUpdatedRows()
+                : settings.seededRowCount());
     List<SeededRows> targets =
         Arrays.stream(owners)
             .mapToObj(owner -> new SeededRows(view, owner, settings.ownerCount()))

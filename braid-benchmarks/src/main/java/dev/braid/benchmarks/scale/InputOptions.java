@@ -1,9 +1,9 @@
 package dev.braid.benchmarks.scale;
 
-import java.time.Duration;
-import dev.braid.cli.Deadline;
 import dev.braid.cli.CommandException;
+import dev.braid.cli.Deadline;
 import dev.braid.cli.load.KafkaEventWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +38,9 @@ final class InputOptions {
     return Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, kafka));
   }
 
-  /** Waits for all brokers first, since a new topic gets partitions only on those that have joined. */
+  /**
+   * Waits for all brokers first, since a new topic gets partitions only on those that have joined.
+   */
   void createMissingTopic() throws InterruptedException, ExecutionException {
     try (Admin admin = createAdmin()) {
       if (admin.listTopics().names().get().contains(topic)) {
@@ -47,7 +49,8 @@ final class InputOptions {
       Deadline deadline = new Deadline(BROKER_TIMEOUT);
       while (admin.describeCluster().nodes().get().size() < kafka.split(",", -1).length) {
         if (!deadline.waitForRetry()) {
-          throw new CommandException("not all brokers of --kafka have joined after " + BROKER_TIMEOUT);
+          throw new CommandException(
+              "not all brokers of --kafka have joined after " + BROKER_TIMEOUT);
         }
       }
       NewTopic input = new NewTopic(topic, Optional.of(partitionCount), Optional.empty());

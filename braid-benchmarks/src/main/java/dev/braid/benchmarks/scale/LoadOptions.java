@@ -1,11 +1,11 @@
 package dev.braid.benchmarks.scale;
 
-import java.util.Objects;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.load.EventGenerator;
 import dev.braid.cli.load.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
@@ -50,7 +50,9 @@ final class LoadOptions {
   @Option(names = "--owners", description = "The job's --parallelism. Required with --state-mb.")
   private int ownerCount;
 
-  @Option(names = "--seeded-rate", description = "Further events a second, each for another seeded key of each view.")
+  @Option(
+      names = "--seeded-rate",
+      description = "Further events a second, each for another seeded key of each view.")
   int seededUpdatesPerSecond = 1000;
 
   int countSeededRows() {
@@ -66,7 +68,10 @@ final class LoadOptions {
     }
     return new SeededUpdates(
         Math.max(1, ownerCount),
-        Math.toIntExact(Math.min((long) seededUpdatesPerSecond * getDurationSeconds(), (long) countSeededRows() * ownerCount)));
+        Math.toIntExact(
+            Math.min(
+                (long) seededUpdatesPerSecond * getDurationSeconds(),
+                (long) countSeededRows() * ownerCount)));
   }
 
   EventGenerator createGenerator() {

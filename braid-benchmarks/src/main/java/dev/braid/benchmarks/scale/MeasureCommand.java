@@ -1,6 +1,5 @@
 package dev.braid.benchmarks.scale;
 
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.scale.PromiseViolations.Promise;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -61,7 +61,10 @@ final class MeasureCommand implements Callable<Integer> {
       description = "Faults of other programs, as for braid-blackbox check. It is read at the end.")
   private List<Path> faultLogs = new ArrayList<>();
 
-  @Option(names = "--replaced-worker", paramLabel = "ID", description = "A worker that is lost, and replaced under the same id.")
+  @Option(
+      names = "--replaced-worker",
+      paramLabel = "ID",
+      description = "A worker that is lost, and replaced under the same id.")
   private List<String> replacedWorkers = new ArrayList<>();
 
   @Option(
@@ -144,7 +147,7 @@ final class MeasureCommand implements Callable<Integer> {
             faults,
             entries.valueStream().map(TaskRecovery::parseRecovery).toList(),
             finalTasks,
- Set.copyOf(replacedWorkers),
+            Set.copyOf(replacedWorkers),
             violations);
     output.println(checker.checkRestarts(initialTasks));
     for (Channel channel : Channel.values()) {

@@ -12,7 +12,6 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,7 +54,11 @@ final class ProbeRun {
         RowChecker.createCheckers(events, trackedWriter::getSentCount, violations);
     HistoryReader.Settings settings =
         new HistoryReader.Settings(
-            hotKeyProbes.formatKey(), ownerCount, load.countSeededRows(), load.createSeededUpdates().updateCount(), clockError);
+            hotKeyProbes.formatKey(),
+            ownerCount,
+            load.countSeededRows(),
+            load.createSeededUpdates().updateCount(),
+            clockError);
     ExecutorService executor = Executors.newCachedThreadPool();
     try (ProbeReader probeReader = new ProbeReader(probes, hotKeyProbes, readers);
         HistoryReader historyReader =

@@ -1,9 +1,9 @@
 package dev.braid.benchmarks.scale;
 
-import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.load.IdentifierFormat;
 import dev.braid.cli.pollenfeed.ExpectedRows;
 import dev.braid.cli.pollenfeed.JobInstance;
+import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.pollenfeed.ResultVerifier;
 import dev.braid.cli.pollenfeed.RowListener;
 import dev.braid.cli.pollenfeed.Verification;

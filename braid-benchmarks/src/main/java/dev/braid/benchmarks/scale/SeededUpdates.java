@@ -8,9 +8,9 @@ import dev.braid.cli.pollenfeed.View;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Clicks on seeded keys, so that owners must read rows that are only on disk or in the store. Update
- * {@code index} goes to row {@code index / ownerCount} of owner {@code index % ownerCount} in both
- * views, so no row gets two.
+ * Clicks on seeded keys, so that owners must read rows that are only on disk or in the store.
+ * Update {@code index} goes to row {@code index / ownerCount} of owner {@code index % ownerCount}
+ * in both views, so no row gets two.
  */
 record SeededUpdates(int ownerCount, int updateCount) {
   static Event createEvent(long index) {

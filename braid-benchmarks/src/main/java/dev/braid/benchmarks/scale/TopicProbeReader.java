@@ -77,7 +77,9 @@ final class TopicProbeReader implements Runnable {
         long nowMillis = System.currentTimeMillis();
         for (ConsumerRecord<byte[], byte[]> record : records) {
           String key = new String(record.key(), StandardCharsets.UTF_8);
-          if (SeededRows.isSeededKey(key)) { continue; }
+          if (SeededRows.isSeededKey(key)) {
+            continue;
+          }
           int number = Integer.parseInt(key, key.indexOf('-') + 1, key.length(), 10);
           int probe = probes.findProbe(channel.view, number);
           if (probe >= 0) {

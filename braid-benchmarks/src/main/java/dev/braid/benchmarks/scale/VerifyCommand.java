@@ -1,22 +1,22 @@
 package dev.braid.benchmarks.scale;
 
+import dev.braid.benchmarks.scale.PromiseViolations.Promise;
+import dev.braid.cli.CommandException;
+import dev.braid.cli.pollenfeed.JobInstance;
 import dev.braid.cli.pollenfeed.PartitionShare;
 import dev.braid.cli.pollenfeed.Row;
 import dev.braid.cli.pollenfeed.RowListener;
-import dev.braid.cli.pollenfeed.JobInstance;
-import dev.braid.cli.CommandException;
-import java.util.Map;
-import java.util.List;
-import java.util.EnumMap;
-import java.util.function.Predicate;
-import org.apache.kafka.clients.admin.Admin;
-import dev.braid.benchmarks.scale.PromiseViolations.Promise;
 import dev.braid.cli.pollenfeed.View;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,7 +41,9 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--verifier", description = "This verifier's index, from 0.")
   private int verifierIndex;
 
-  @Option(names = "--verifiers", description = "The number of verifiers, which share the result partitions.")
+  @Option(
+      names = "--verifiers",
+      description = "The number of verifiers, which share the result partitions.")
   private int verifierCount = 1;
 
   @Option(names = "--timeout", description = "For the last updates of seeded keys.")
@@ -50,7 +52,9 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     if (verifierIndex < 0 || verifierIndex >= verifierCount) {
-      throw new CommandException("--verifier (%d) must be from 0 to below --verifiers (%d)".formatted(verifierIndex, verifierCount));
+      throw new CommandException(
+          "--verifier (%d) must be from 0 to below --verifiers (%d)"
+              .formatted(verifierIndex, verifierCount));
     }
     PartitionShare share = new PartitionShare(verifierIndex, verifierCount);
     Map<View, Predicate<String>> keyFilters = createKeyFilters(share);
@@ -64,7 +68,8 @@ final class VerifyCommand implements Callable<Integer> {
     SeededUpdates updates = load.createSeededUpdates();
     SeededUpdateChecker sellerUpdates = new SeededUpdateChecker(View.SELLERS, updates, violations);
     SeededUpdateChecker itemUpdates = new SeededUpdateChecker(View.ITEMS, updates, violations);
-    Function<View, SeededUpdateChecker> updateCheckers = view -> view == View.SELLERS ? sellerUpdates : itemUpdates;
+    Function<View, SeededUpdateChecker> updateCheckers =
+        view -> view == View.SELLERS ? sellerUpdates : itemUpdates;
     PrintWriter output = spec.commandLine().getOut();
     ResultCheck check = new ResultCheck(input.kafka, jobName, events.getSellerLimit(), share);
     boolean isExact =
@@ -78,7 +83,12 @@ final class VerifyCommand implements Callable<Integer> {
                   index -> SeedCommand.FIRST_EVENT, load.seededMegabytes == null ? 0 : 1);
               keyFilters.forEach(expectedRows::retainKeys);
               load.sleepUntil(Duration.ofSeconds(load.getDurationSeconds()));
-              keyFilters.forEach((view, filter) -> output.printf("%d updates of seeded keys in %s%n", updateCheckers.apply(view).waitForUpdates(filter, timeout), view.getViewName()));
+              keyFilters.forEach(
+                  (view, filter) ->
+                      output.printf(
+                          "%d updates of seeded keys in %s%n",
+                          updateCheckers.apply(view).waitForUpdates(filter, timeout),
+                          view.getViewName()));
             },
             new Listener(checkers, updateCheckers),
             output);
@@ -89,19 +99,31 @@ final class VerifyCommand implements Callable<Integer> {
     return violations.getExitCode();
   }
 
-  private Map<View, Predicate<String>> createKeyFilters(PartitionShare share) throws InterruptedException, ExecutionException {
+  private Map<View, Predicate<String>> createKeyFilters(PartitionShare share)
+      throws InterruptedException, ExecutionException {
     Map<View, Predicate<String>> filters = new EnumMap<>(View.class);
     try (Admin admin = input.createAdmin()) {
       for (View view : View.values()) {
         List<String> topics = List.of(JobInstance.ofName(jobName).getTopic(view));
-        int partitionCount = admin.describeTopics(topics).allTopicNames().get().values().iterator().next().partitions().size();
+        int partitionCount =
+            admin
+                .describeTopics(topics)
+                .allTopicNames()
+                .get()
+                .values()
+                .iterator()
+                .next()
+                .partitions()
+                .size();
         filters.put(view, key -> share.hasKey(key, partitionCount));
       }
     }
     return filters;
   }
 
-  private record Listener(Function<View, RowChecker> checkers, Function<View, SeededUpdateChecker> updateCheckers) implements RowListener {
+  private record Listener(
+      Function<View, RowChecker> checkers, Function<View, SeededUpdateChecker> updateCheckers)
+      implements RowListener {
     @Override
     public void acceptRow(View view, int key, Row row, long arrivalNanos) {
       checkers.apply(view).checkTopicRow(key, row);

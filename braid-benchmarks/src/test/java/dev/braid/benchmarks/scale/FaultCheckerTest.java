@@ -102,7 +102,8 @@ class FaultCheckerTest {
   }
 
   private FaultChecker createChecker(TaskLayout finalTasks, TaskRecovery... recoveries) {
-    return new FaultChecker(List.of(KILL), List.of(recoveries), finalTasks, replacedWorkers, violations);
+    return new FaultChecker(
+        List.of(KILL), List.of(recoveries), finalTasks, replacedWorkers, violations);
   }
 
   /** Returns ten probes in two partitions, of which only {@code lateProbe} exceeds the limit. */

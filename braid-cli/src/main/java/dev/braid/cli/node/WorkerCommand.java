@@ -29,7 +29,9 @@ public final class WorkerCommand extends NodeCommand {
       description = "Event loops. Default: one for each core.")
   private int loopCount = WorkerOptions.getDefaultLoopCount();
 
-  @Option(names = "--disk-cache-mib", paramLabel = "N",
+  @Option(
+      names = "--disk-cache-mib",
+      paramLabel = "N",
       description = "The disk cache's limit. Default: half of the data directory's file system.")
   private @Nullable Integer diskCacheMebibytes;
 
@@ -48,9 +50,11 @@ public final class WorkerCommand extends NodeCommand {
   @Override
   Node startNode(NodeOptions options) throws IOException {
     if (diskCacheMebibytes != null && diskCacheMebibytes < 1) {
-      throw new IllegalArgumentException("--disk-cache-mib is " + diskCacheMebibytes + ", expected at least 1");
+      throw new IllegalArgumentException(
+          "--disk-cache-mib is " + diskCacheMebibytes + ", expected at least 1");
     }
-    Long diskCacheBytes = diskCacheMebibytes == null ? null : Long.valueOf((long) diskCacheMebibytes << 20);
+    Long diskCacheBytes =
+        diskCacheMebibytes == null ? null : Long.valueOf((long) diskCacheMebibytes << 20);
     return WorkerNode.start(new WorkerOptions(options, rack, loopCount, diskCacheBytes));
   }
 }

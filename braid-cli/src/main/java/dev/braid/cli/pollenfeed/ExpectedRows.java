@@ -1,6 +1,5 @@
 package dev.braid.cli.pollenfeed;
 
-import java.util.function.Predicate;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventType;
 import dev.braid.cli.load.IdentifierFormat;
@@ -9,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** The rows that both views must have after a given input. */
 public final class ExpectedRows {

@@ -16,8 +16,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads a share of the partitions of one view's result topic from its start, with
- * {@code read_committed}, on its own thread.
+ * Reads a share of the partitions of one view's result topic from its start, with {@code
+ * read_committed}, on its own thread.
  */
 final class ResultTopicReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -35,11 +35,7 @@ final class ResultTopicReader {
   private volatile boolean isFinishing;
 
   ResultTopicReader(
-      String kafka,
-      View view,
-      ViewVerifier verifier,
-      RowListener listener,
-      PartitionShare share) {
+      String kafka, View view, ViewVerifier verifier, RowListener listener, PartitionShare share) {
     this.share = share;
     this.kafka = kafka;
     this.view = view;
@@ -115,9 +111,11 @@ final class ResultTopicReader {
       }
       for (ConsumerRecord<byte[], byte[]> record : partitionRecords) {
         String keyText = new String(record.key(), StandardCharsets.UTF_8);
-int key = verifier.parseKey(keyText);
+        int key = verifier.parseKey(keyText);
         Row row = Row.parseRow(record.value());
-        if (key < 0 && listener.acceptUnnumberedRow(view, keyText, row)) { continue; }
+        if (key < 0 && listener.acceptUnnumberedRow(view, keyText, row)) {
+          continue;
+        }
         if (verifier.acceptTopicRow(key, row)) {
           listener.acceptRow(
               view,

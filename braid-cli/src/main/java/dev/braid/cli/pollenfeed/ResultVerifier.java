@@ -55,7 +55,13 @@ public final class ResultVerifier implements AutoCloseable {
   }
 
   /** Reads only {@code share}. {@code expectedRows} must in the end have only its keys. */
-  public ResultVerifier(String kafka, JobInstance job, ExpectedRows expectedRows, Violations violations, RowListener topicListener, PartitionShare share) {
+  public ResultVerifier(
+      String kafka,
+      JobInstance job,
+      ExpectedRows expectedRows,
+      Violations violations,
+      RowListener topicListener,
+      PartitionShare share) {
     this.violations = violations;
     this.expectedRows = expectedRows;
     int readerCount =
@@ -72,7 +78,11 @@ public final class ResultVerifier implements AutoCloseable {
                           .mapToObj(
                               index ->
                                   new ResultTopicReader(
-                                      kafka, view, verifier, topicListener, share.selectPart(index, readerCount)))
+                                      kafka,
+                                      view,
+                                      verifier,
+                                      topicListener,
+                                      share.selectPart(index, readerCount)))
                           .toList());
                 })
             .toList();

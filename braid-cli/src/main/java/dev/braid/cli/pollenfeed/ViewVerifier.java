@@ -36,8 +36,8 @@ final class ViewVerifier {
   }
 
   View getView() {
- return view;
- }
+    return view;
+  }
 
   String getTopic() {
     return job.getTopic(view);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Where a node listens, and where others reach that listener.
  *
  * @param port zero selects a free port
- * @param advertised the {@code host:port} that others dial, or null for the bound address. An IPv6 host may lack its brackets.
+ * @param advertised the {@code host:port} that others dial, or null for the bound address. An IPv6
+ *     host may lack its brackets.
  */
 public record ListenAddress(String host, int port, @Nullable String advertised) {
   private static final int MAX_PORT = 65_535;

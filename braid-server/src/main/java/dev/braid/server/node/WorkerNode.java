@@ -50,11 +50,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -105,7 +105,9 @@ public final class WorkerNode {
             (int) Math.min(threadCount - 1, HEAP_BYTES / HEAP_BYTES_PER_CHUNK),
             options.loopCount());
     Path dataDirectory = options.node().dataDirectory();
-    long diskCacheBytes = Objects.requireNonNullElse(options.maxDiskCacheBytes(), Files.getFileStore(dataDirectory).getTotalSpace() / 2);
+    long diskCacheBytes =
+        Objects.requireNonNullElse(
+            options.maxDiskCacheBytes(), Files.getFileStore(dataDirectory).getTotalSpace() / 2);
     DirectoryDiskCache diskCache =
         new DirectoryDiskCache(dataDirectory.resolve("cache"), diskCacheBytes);
     storeResources =

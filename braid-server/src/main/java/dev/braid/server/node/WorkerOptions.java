@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param loopCount the number of event loops that run tasks
  * @param maxDiskCacheBytes null for half of the data directory's file system
  */
-public record WorkerOptions(NodeOptions node, String rack, int loopCount, @Nullable Long maxDiskCacheBytes) {
+public record WorkerOptions(
+    NodeOptions node, String rack, int loopCount, @Nullable Long maxDiskCacheBytes) {
   private static final int MAX_LOOP_COUNT = 256;
 
   public WorkerOptions {

@@ -148,7 +148,8 @@ class NodeStartTest {
 
   @Test
   void diskCacheShrinksToItsConfiguredLimit() throws IOException {
-    NodeOptions options = createOptions("a", FREE_PORT, TestCluster.allocateAddresses(1), directory);
+    NodeOptions options =
+        createOptions("a", FREE_PORT, TestCluster.allocateAddresses(1), directory);
     Path cacheDirectory = Files.createDirectories(options.dataDirectory().resolve("cache"));
     for (int index = 0; index < 8; index++) {
       Files.write(cacheDirectory.resolve("%032x.segment".formatted(index)), new byte[64 << 10]);

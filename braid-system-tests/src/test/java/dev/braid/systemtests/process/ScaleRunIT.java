@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.systemtests.OmittedTests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,7 +38,7 @@ class ScaleRunIT {
           "1 producer",
           "1 driver",
           "1 verifier",
- "3 verifier",
+          "3 verifier",
           "2 worker first-rack 2",
           "3 worker second-rack");
 
@@ -60,9 +59,20 @@ class ScaleRunIT {
   @Test
   void runWithFaultsIsTimedAndExact() {
     try {
-      runOnAllHosts("all", "--parallelism=4", "--state-mb=0.1", "--rack-state-mb=first-rack=1", "--seeded-rate=100",
-          "--lead-seconds=" + LEAD_SECONDS, "--load=0:8:2000,2:2:1000", "--faults=5:kill:first-rack", "--replace-after=3");
-      Polling.waitUntilAsserted(() -> assertThat(readReport(NETWORK + "2-0.log")).containsSubsequence("joined as session", "joined as session"));
+      runOnAllHosts(
+          "all",
+          "--parallelism=4",
+          "--state-mb=0.1",
+          "--rack-state-mb=first-rack=1",
+          "--seeded-rate=100",
+          "--lead-seconds=" + LEAD_SECONDS,
+          "--load=0:8:2000,2:2:1000",
+          "--faults=5:kill:first-rack",
+          "--replace-after=3");
+      Polling.waitUntilAsserted(
+          () ->
+              assertThat(readReport(NETWORK + "2-0.log"))
+                  .containsSubsequence("joined as session", "joined as session"));
     } finally {
       runOnAllHosts("stop");
     }
@@ -73,7 +83,12 @@ class ScaleRunIT {
     for (int host : List.of(1, 3)) {
       String report = readReport("scale-verify-" + NETWORK + host + ".log");
       assertThat(report).contains("42257 events", " 0 violations", "P2 passed", "P5 passed");
-      updateCount += Pattern.compile("(\\d+) updates of seeded keys").matcher(report).results().mapToInt(match -> Integer.parseInt(match.group(1))).sum();
+      updateCount +=
+          Pattern.compile("(\\d+) updates of seeded keys")
+              .matcher(report)
+              .results()
+              .mapToInt(match -> Integer.parseInt(match.group(1)))
+              .sum();
     }
     // Each of 800 events updates a seeded key in both views.
     assertThat(updateCount).isEqualTo(1600);
@@ -134,7 +149,16 @@ class ScaleRunIT {
     for (BraidScript.Result result : executions.stream().map(CompletableFuture::join).toList()) {
       assertThat(result.exitCode())
           .as(
-              "%s %s", result, Stream.of("submit", "seed", "measure", "verify").flatMap(step -> Stream.of(1, 3).map(host -> readReport("scale-" + step + "-" + NETWORK + host + ".log"))).toList())
+              "%s %s",
+              result,
+              Stream.of("submit", "seed", "measure", "verify")
+                  .flatMap(
+                      step ->
+                          Stream.of(1, 3)
+                              .map(
+                                  host ->
+                                      readReport("scale-" + step + "-" + NETWORK + host + ".log")))
+                  .toList())
           .isIn(0, TIMING_EXIT_CODE);
     }
   }
@@ -159,7 +183,11 @@ class ScaleRunIT {
 
   private static String readReport(String name) {
     Path file = directory.resolve("reports").resolve(name);
-try { return Files.exists(file) ? Files.readString(file) : ""; } catch (IOException failure) { throw new UncheckedIOException(failure); }
+    try {
+      return Files.exists(file) ? Files.readString(file) : "";
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   private static BraidScript openProgram(Path program) {
