@@ -5,6 +5,7 @@ import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -35,6 +36,7 @@ class AcceptedLossTest {
 
     job.assertKeyStaysUnavailable(SECOND);
     assertThat(getLastResultVersion()).isEqualTo(2);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -55,9 +57,11 @@ class AcceptedLossTest {
     }
     job.simulation.runFor(5 * SECOND);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(
+        job, partial, resetsTask ? Diagnosis.Kind.STATE_LOST : Diagnosis.Kind.DELETED);
 
     assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -70,6 +74,7 @@ class AcceptedLossTest {
     job.produceKeyEvents(1);
     job.assertKeyStaysUnavailable(5 * SECOND);
     assertThat(getLastResultVersion()).isOne();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -87,10 +92,11 @@ class AcceptedLossTest {
 
     job.restartTasks(restartsSink ? job.sink : job.owner);
     job.simulation.runFor(SECOND);
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_LOST);
 
     job.assertKeyStaysUnavailable(SECOND);
     assertThat(getLastResultVersion()).isOne();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -138,9 +144,10 @@ class AcceptedLossTest {
     job.simulation.runUntil("the task fails", () -> job.getState(partial) == TaskState.FAILED);
     job.produceKeyEvents(2 * BLOCK_SIZE);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, partial, Diagnosis.Kind.STATE_LOST);
 
     assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -150,9 +157,10 @@ class AcceptedLossTest {
     job.getInputLog().makeUnreadable(2 * BLOCK_SIZE, 4 * BLOCK_SIZE);
     Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, partial, Diagnosis.Kind.UNREADABLE);
 
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.UNREADABLE);
   }
 
   @ParameterizedTest
@@ -165,7 +173,9 @@ class AcceptedLossTest {
           job.restartTasks(job.partials.get(0));
         });
 
+    RepairOutcomes.assertRefused(job, job.partials.get(0), Diagnosis.Kind.DELETED);
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -178,7 +188,9 @@ class AcceptedLossTest {
           job.restartTasks(SOURCE);
         });
 
+    RepairOutcomes.assertRefused(job, job.partials.get(0), Diagnosis.Kind.UNREADABLE);
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.UNREADABLE);
   }
 
   @ParameterizedTest
@@ -191,7 +203,9 @@ class AcceptedLossTest {
           Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ false);
         });
 
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.DELETED);
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -209,9 +223,10 @@ class AcceptedLossTest {
     job.restartTasks(partial);
     job.simulation.runFor(5 * SECOND);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.DELETED);
 
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -232,9 +247,10 @@ class AcceptedLossTest {
     }
 
     job.simulation.runFor(15 * SECOND);
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, partial, Diagnosis.Kind.UNREADABLE);
 
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.UNREADABLE);
   }
 
   @Test
@@ -252,10 +268,11 @@ class AcceptedLossTest {
     job.restartTasks(SOURCE);
     job.simulation.runFor(15 * SECOND);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, partial, Diagnosis.Kind.DELETED);
 
     assertThat(job.getState(partial)).isEqualTo(TaskState.FAILED);
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -314,10 +331,11 @@ class AcceptedLossTest {
     job.simulation.runFor(3 * SECOND);
     repairOnce();
     deleteUnreadInput();
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, partial, Diagnosis.Kind.STATE_LOST);
 
     assertThat(job.simulation.getTopology().repairs().gaps()).isEmpty();
     assertOwnerKeepsSplitEvents();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   /** The window is sealed, but the owner's backup, and so its horizon, is held back. */
@@ -416,10 +434,10 @@ class AcceptedLossTest {
     job.restartTasks(SOURCE, job.owner);
     ownerPuts.dropItems();
     sourcePuts.dropItems();
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, failsSource ? SOURCE : job.owner, Diagnosis.Kind.DELETED);
   }
 
-  /** Injects {@code fault} after a checkpoint in a partial task's replay, and repairs the job. */
+  /** Injects {@code fault} after a checkpoint in a partial task's replay. */
   private void interruptReplay(boolean restoresBackup, Runnable fault) {
     job = new ScriptedJob(options -> options.backfillRecords = BLOCK_SIZE);
     TaskId partial = job.partials.get(0);
@@ -441,7 +459,6 @@ class AcceptedLossTest {
 
     fault.run();
     laterFetches.releaseItems();
-    RepairOutcomes.assertRefused(job);
   }
 
   /**

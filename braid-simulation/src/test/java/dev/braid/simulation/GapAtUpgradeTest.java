@@ -6,21 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
-import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.fault.Damage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,7 +47,7 @@ class GapAtUpgradeTest {
   }
 
   @Test
-  void ownerSkipsItsStoredGapAndGetsItsSplitEvents() {
+  void ownerThatPrecedesItsStoredGapStops() {
     job.faults.restartTask(job.owner, 12 * SECOND);
     job.simulation.runFor(SECOND);
     job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
@@ -59,10 +62,60 @@ class GapAtUpgradeTest {
             AcceptedGap.ofReceivers(
                 SOURCE, List.of(job.owner), 0, endOffset, Diagnosis.Kind.DELETED, 1)),
         Map.of());
-    job.assertConverges();
-    restartAllTasks();
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
 
-    assertThat(getLastResultVersion()).isEqualTo(2L * ScriptedJob.BLOCK_SIZE);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_PRECEDES_GAP);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
+  }
+
+  /** The cluster state never records that the task has passed the gap. */
+  @ParameterizedTest
+  @EnumSource(names = {"AGGREGATE", "PARTIAL"})
+  void taskThatHasPublishedTheEventsOfAnUnsavedGapLowersNoRead(TaskKind kind) {
+    TaskId task = kind == TaskKind.AGGREGATE ? job.owner : job.partials.get(0);
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    var puts =
+        Stream.of(SOURCE, job.owner, task)
+            .distinct()
+            .map(each -> job.holdStoreRequests(each, "put", ""))
+            .toList();
+    job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(2 * SECOND);
+    long endOffset = job.getInputLog().getEndOffset();
+    job.getInputLog().deleteRecordsBefore(endOffset);
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(3 * SECOND);
+    storeGaps(List.of(createSourceGap(endOffset, endOffset)), Map.of());
+    job.simulation.runFor(3 * SECOND);
+
+    job.restartTasks(Stream.of(job.owner, task).distinct().toArray(TaskId[]::new));
+    puts.forEach(held -> held.dropItems());
+
+    job.assertKeyStaysUnavailable(5 * SECOND);
+    RepairOutcomes.assertRefused(job, task, Diagnosis.Kind.STATE_PRECEDES_GAP);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
+  }
+
+  /** The cursors of both owners are past the reset, but their checkpoints precede it. */
+  @Test
+  void ownerThatHasNotSavedAResetLowersNoRead() {
+    TaskId partial = job.partials.get(0);
+    var rows = job.holdPackets(MessageType.ROW_FRAME, List.of(partial));
+    job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    rows.releaseItems();
+    job.readUntilKeyIsCurrent();
+    resetPartialTask(partial);
+
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    job.assertKeyStaysUnavailable(5 * SECOND);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.SPLIT_EVENTS_LOST);
+    RepairOutcomes.assertNewJobIsExact(
+        job, Diagnosis.Kind.SPLIT_EVENTS_LOST, Diagnosis.Kind.SPLIT_EVENTS_LOST);
   }
 
   @Test
@@ -70,21 +123,9 @@ class GapAtUpgradeTest {
     TaskId partial = job.partials.get(0);
     job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
-    job.getInputLog().deleteRecordsBefore(1);
-    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
-    job.simulation.runFor(3 * SECOND);
-    long endOffset = job.getInputLog().getEndOffset();
-
-    storeGaps(
-        List.of(
-            AcceptedGap.ofReceivers(
-                SOURCE, List.of(partial), 0, endOffset, Diagnosis.Kind.STATE_LOST, 1),
-            AcceptedGap.ofReceivers(
-                TaskId.ofSource(1), List.of(partial), 0, 0, Diagnosis.Kind.STATE_LOST, 1)),
-        Map.of(partial.pack(), 1));
-
-    job.runUntilRunning(partial);
-    // The first restart repeats the freezing of the slots, and the second must not.
+    resetPartialTask(partial);
+    job.produceColdEvents(0, 1);
+    job.simulation.runFor(5 * SECOND);
     for (int restartCount = 0; restartCount < 2; restartCount++) {
       job.restartTasks(job.owner);
       job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
@@ -118,9 +159,13 @@ class GapAtUpgradeTest {
 
     Damage.truncatePartition(job.simulation, 0, 3);
 
-    RepairOutcomes.assertRefused(job);
-    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+    RepairOutcomes.assertRefused(
+        job,
+        holdsCheckpoints ? job.owner : job.sink,
+        holdsCheckpoints ? Diagnosis.Kind.STATE_PRECEDES_GAP : Diagnosis.Kind.DIVERGED);
     assertThat(getLastResultVersion()).isEqualTo(5);
+    RepairOutcomes.assertNewJobIsExact(
+        job, holdsCheckpoints ? Diagnosis.Kind.DELETED : Diagnosis.Kind.DIVERGED);
   }
 
   /** The gap does not name the leader epoch of the lost records, which the first leader has. */
@@ -194,6 +239,23 @@ class GapAtUpgradeTest {
       }
     }
     return cases;
+  }
+
+  private void resetPartialTask(TaskId partial) {
+    job.getInputLog().deleteRecordsBefore(1);
+    Damage.loseState(job.simulation, partial, /* deletesObjects= */ false);
+    job.simulation.runFor(3 * SECOND);
+    long endOffset = job.getInputLog().getEndOffset();
+
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(
+                SOURCE, List.of(partial), 0, endOffset, Diagnosis.Kind.STATE_LOST, 1),
+            AcceptedGap.ofReceivers(
+                TaskId.ofSource(1), List.of(partial), 0, 0, Diagnosis.Kind.STATE_LOST, 1)),
+        Map.of(partial.pack(), 1));
+
+    job.runUntilRunning(partial);
   }
 
   private void restartAllTasks() {

@@ -45,6 +45,7 @@ final class JobSuccession {
     simulation = original.simulation.createSuccessor(name);
     successor = new ScriptedJob(original, simulation);
     SimulatedKafka kafka = simulation.getKafka();
+    kafka.forgetResultTopicRecreation();
     submission =
         new DerivedSubmission(
             name,

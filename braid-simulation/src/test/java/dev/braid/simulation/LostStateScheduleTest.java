@@ -59,10 +59,11 @@ class LostStateScheduleTest {
     job.simulation.runFor(5 * SECOND);
     puts.dropItems();
 
-    assertStopped(SOURCE, "offset 0 is outside");
+    assertStopped(SOURCE, Diagnosis.Kind.DELETED, "offset 0 is outside");
     assertThat(job.getState(task).isPublishing()).isFalse();
     assertThat(job.readKey(job.getLoop(job.owner)).row().version())
         .isIn(0L, (long) job.key.getEvents().size());
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -84,8 +85,9 @@ class LostStateScheduleTest {
     if (hasBackup) {
       assertExactResults();
     } else {
-      assertStopped(partial, DELETED_INPUT);
+      assertStopped(partial, Diagnosis.Kind.STATE_LOST, DELETED_INPUT);
       job.assertKeyStaysUnavailable(SECOND);
+      RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
     }
   }
 
@@ -103,7 +105,9 @@ class LostStateScheduleTest {
 
     loseState(job.owner);
 
-    assertStopped(job.owner, DELETED_INPUT + " that it needs after its backup");
+    assertStopped(
+        job.owner, Diagnosis.Kind.STATE_LOST, DELETED_INPUT + " that it needs after its backup");
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -154,7 +158,7 @@ class LostStateScheduleTest {
     if (keepsBackup || kind == TaskKind.PARTIAL) {
       assertExactResults();
     } else {
-      assertStopped(task, "before an accepted gap");
+      assertStoppedBeforeGap(task);
     }
   }
 
@@ -163,13 +167,15 @@ class LostStateScheduleTest {
   void ownerNeedsItsBackupAfterAStoredReset(boolean keepsBackup) {
     storeReset();
     splitKeyAndCheckpoint();
+    // The first backup after an upgrade follows the earlier release's reset.
+    backUpJob();
 
     replaceCheckpoints(job.owner, Map.of(), keepsBackup);
 
     if (keepsBackup) {
       assertExactResults();
     } else {
-      assertStopped(job.owner, "one of its partial tasks was rebuilt");
+      assertStoppedBeforeGap(job.owner);
     }
   }
 
@@ -210,7 +216,7 @@ class LostStateScheduleTest {
     if (keepsBackup) {
       assertExactResults();
     } else {
-      assertStopped(task, "before an accepted gap");
+      assertStoppedBeforeGap(task);
     }
   }
 
@@ -223,7 +229,7 @@ class LostStateScheduleTest {
 
     replaceCheckpoints(task, Map.of(), /* keepsBackup= */ false);
 
-    assertStopped(task, "its replay would cross an accepted gap");
+    assertStoppedBeforeGap(task);
   }
 
   /** Stores the lossy rebuild of a partial task, as earlier releases did. */
@@ -289,14 +295,20 @@ class LostStateScheduleTest {
     job.simulation.runFor(5 * SECOND);
   }
 
-  private void assertStopped(TaskId task, String expectedCause) {
+  private void assertStopped(TaskId task, Diagnosis.Kind kind, String expectedCause) {
     Repairs repairs = job.simulation.getTopology().repairs();
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, task, kind);
     assertThat(job.simulation.getTopology().repairs().gaps()).isEqualTo(repairs.gaps());
     assertThat(listFailures())
         .filteredOn(failure -> failure.task().equals(task))
         .singleElement()
         .satisfies(failure -> assertThat(failure.cause()).contains(expectedCause));
+  }
+
+  /** A new job finds the checkpoint in the backup, although the manifest is deleted. */
+  private void assertStoppedBeforeGap(TaskId task) {
+    assertStopped(task, Diagnosis.Kind.STATE_PRECEDES_GAP, "before a gap that an earlier release");
+    RepairOutcomes.assertNewJobIsExact(job);
   }
 
   private void assertExactResults() {

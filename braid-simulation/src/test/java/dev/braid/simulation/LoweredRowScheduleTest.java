@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.fault.Damage;
 import java.util.ArrayList;
@@ -76,9 +77,10 @@ class LoweredRowScheduleTest {
   }
 
   private void assertTopicKeepsItsRow() {
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.sink, Diagnosis.Kind.DIVERGED);
     job.assertKeyStaysUnavailable(SECOND);
     assertThat(getLastResultVersion()).as("last version in the topic").isEqualTo(5);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   private long getLastResultVersion() {

@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
@@ -216,8 +217,9 @@ class MarkerScheduleTest {
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
     Damage.loseState(job.simulation, job.owner, false);
     job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_LOST);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test

@@ -3,11 +3,17 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.StartLoss;
+import dev.braid.core.job.TaskId;
 import dev.braid.simulation.fault.RepairOperator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The ends of a schedule that loses input or state, with an operator who accepts every loss. */
 final class RepairOutcomes {
@@ -18,12 +24,42 @@ final class RepairOutcomes {
     assertThat(tryRepair(job)).as("the job was repaired").isTrue();
   }
 
-  /** Asserts that a task stays stopped with its cause, because every repair is refused. */
-  static void assertRefused(ScriptedJob job) {
+  /**
+   * Asserts that {@code task} stays stopped with {@code cause}, because every repair is refused.
+   */
+  static void assertRefused(ScriptedJob job, TaskId task, Diagnosis.Kind cause) {
     assertThat(tryRepair(job)).as("the job was repaired").isFalse();
     assertThat(job.simulation.getCheckers().getTaskFailure().getRefusalCount()).isPositive();
-    assertThat(job.simulation.getTopology().listTasks())
-        .anyMatch(task -> job.getState(task) == TaskState.FAILED);
+    assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
+    List<TaskReport> failures = new ArrayList<>();
+    String name = job.simulation.getTopology().name();
+    job.simulation
+        .getCluster()
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(coordinator -> failures.addAll(coordinator.listFailures(name)));
+    job.simulation.runUntil("the failures are listed", () -> !failures.isEmpty());
+    assertThat(failures)
+        .filteredOn(failure -> failure.task().equals(task))
+        .extracting(failure -> failure.diagnosis().kind())
+        .containsExactly(cause);
+  }
+
+  /**
+   * Asserts that a job which starts from the state of {@code job} names losses with exactly these
+   * causes, and has every other event once, also after new events and a crash of all nodes.
+   */
+  static void assertNewJobIsExact(ScriptedJob job, Diagnosis.Kind... lossCauses) {
+    ScriptedJob next =
+        lossCauses.length == 0 ? JobSuccession.startExactly(job) : JobSuccession.startWithLoss(job);
+    assertThat(JobSuccession.listLosses(next))
+        .extracting(StartLoss::cause)
+        .containsExactly(lossCauses);
+    next.assertConverges();
+    next.produceKeyEvents(4 * ScriptedJob.BLOCK_SIZE);
+    next.simulation.runFor(SECOND / 3);
+    next.faults.crashCluster();
+    next.assertConverges();
   }
 
   /** Returns {@code job} once it is repaired, or its successor if the repair is refused. */

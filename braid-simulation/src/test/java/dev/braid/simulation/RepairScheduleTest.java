@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -73,8 +74,9 @@ class RepairScheduleTest {
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
     loseState(job.partials.get(0), false);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.partials.get(0), Diagnosis.Kind.STATE_LOST);
     job.readUntilKeyIsCurrent();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -90,8 +92,9 @@ class RepairScheduleTest {
 
     loseState(task, true);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, task, Diagnosis.Kind.STATE_LOST);
     assertThat(job.getState(task)).isEqualTo(TaskState.FAILED);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -110,8 +113,9 @@ class RepairScheduleTest {
       job.restartTasks(partial);
     }
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, ScriptedJob.SOURCE, Diagnosis.Kind.DELETED);
     job.readUntilKeyIsCurrent();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest
@@ -149,8 +153,9 @@ class RepairScheduleTest {
 
     checkpoints.releaseItems();
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, ScriptedJob.SOURCE, Diagnosis.Kind.DELETED);
     job.readUntilKeyIsCurrent();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -177,8 +182,9 @@ class RepairScheduleTest {
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
     job.restartTasks(ScriptedJob.SOURCE, job.owner);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, ScriptedJob.SOURCE, Diagnosis.Kind.DELETED);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -252,8 +258,9 @@ class RepairScheduleTest {
     job.getInputLog().truncateAt(0);
     fetches.releaseItems();
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, ScriptedJob.SOURCE, Diagnosis.Kind.DIVERGED);
     assertThat(job.getState(ScriptedJob.SOURCE)).isEqualTo(TaskState.FAILED);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   @Test

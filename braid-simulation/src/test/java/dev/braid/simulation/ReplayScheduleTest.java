@@ -8,6 +8,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.coordinator.CancelMode;
@@ -289,8 +290,9 @@ class ReplayScheduleTest {
 
     assertOwnerWaits();
     endOutage();
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.TRUNCATED);
     assertOwnerWaits();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   /** No receiver remembers the lost records, so only the leader epoch of the head reveals them. */
@@ -317,8 +319,9 @@ class ReplayScheduleTest {
 
     endOutage();
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.TRUNCATED);
     assertOwnerWaits();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   @ParameterizedTest

@@ -4,6 +4,7 @@ import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
@@ -58,8 +59,9 @@ class SkipScheduleTest {
 
     Damage.truncatePartition(job.simulation, 0, 4);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.TRUNCATED);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   @Test
@@ -87,8 +89,9 @@ class SkipScheduleTest {
     job.getInputLog().makeUnreadable(6, 7);
     crashAllTasks(puts);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.UNREADABLE);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.UNREADABLE);
   }
 
   @Test
@@ -134,8 +137,9 @@ class SkipScheduleTest {
     job.simulation
         .getBucket()
         .deleteObject(new BackupOperator(job.simulation).getManifestName(job.owner));
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_PRECEDES_GAP);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job);
   }
 
   private void haltAtUnreadableEvent() {

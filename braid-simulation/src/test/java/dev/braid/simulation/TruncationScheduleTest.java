@@ -7,6 +7,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -99,8 +100,9 @@ class TruncationScheduleTest {
     offsetRequests.releaseItems();
     sourcePuts.dropItems();
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.TRUNCATED);
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   /**
@@ -132,8 +134,9 @@ class TruncationScheduleTest {
     fetches.releaseItems();
     job.produceKeyEvents(3);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.DIVERGED);
     assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -256,6 +259,7 @@ class TruncationScheduleTest {
 
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -269,6 +273,7 @@ class TruncationScheduleTest {
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(logs.getEndOffset(0)).isEqualTo(endOffset);
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   /**
@@ -290,6 +295,7 @@ class TruncationScheduleTest {
     RepairOutcomes.runUntilSinkFindsLoss(job);
 
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -302,6 +308,7 @@ class TruncationScheduleTest {
     assertSinkStaysStopped();
 
     job.assertKeyStaysUnavailable(SECOND);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -317,6 +324,7 @@ class TruncationScheduleTest {
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   /** The source of partition 1 reports deleted records, and no task the loss in partition 0. */
@@ -326,9 +334,10 @@ class TruncationScheduleTest {
     job.produceColdEvents(1, 2);
     job.simulation.getKafka().getInputLogs().get(1).deleteRecordsBefore(2);
 
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, TaskId.ofSource(1), Diagnosis.Kind.DELETED);
 
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test
@@ -349,8 +358,9 @@ class TruncationScheduleTest {
     job.simulation.runFor(2 * SECOND);
 
     assertThat(getLastResultVersion(otherKey)).isEqualTo(2);
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.TRUNCATED);
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
   @Test
@@ -390,6 +400,7 @@ class TruncationScheduleTest {
           .as("last version of key k%d in the topic", index)
           .isEqualTo(index < 20 ? 2 : 1);
     }
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -404,6 +415,7 @@ class TruncationScheduleTest {
     assertSinkStaysStopped();
 
     assertThat(getLastResultVersion(lostKey)).isOne();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   /** No replay changes the key, so the sink compares no row of it with the topic. */
@@ -426,6 +438,7 @@ class TruncationScheduleTest {
     job.produceKeyEvents(1);
 
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   /** A producer resends the lost records, so the row equals the record in the sink's scan. */
@@ -438,6 +451,7 @@ class TruncationScheduleTest {
     lostValues.forEach(value -> job.getInputLog().appendRecord(value, false));
 
     assertSinkStaysStopped();
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
   private void repairOnce(TaskId failedTask) {
@@ -492,7 +506,7 @@ class TruncationScheduleTest {
   }
 
   private void assertSinkStaysStopped() {
-    RepairOutcomes.assertRefused(job);
+    RepairOutcomes.assertRefused(job, job.sink, Diagnosis.Kind.DIVERGED);
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
     assertThat(getLastResultVersion(job.key)).isEqualTo(5);
   }

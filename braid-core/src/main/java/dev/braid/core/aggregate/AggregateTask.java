@@ -3,6 +3,8 @@ package dev.braid.core.aggregate;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
@@ -10,6 +12,7 @@ import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -54,17 +57,14 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   private final CompleteThroughTimes completeThrough;
 
-  /** The restored cursors, until {@link #resendAllRows} is called. */
-  private long[] restoredCursors;
-
   /** When this epoch learned of a sink that only its successor can feed. */
   private long sinkAdditionNanos = Clock.NEVER;
 
   /** Since when this task has been publishing while its job stops. */
   private long stopNanos = Clock.NEVER;
 
-  /** Whether slots were frozen since the last capture. No replay can restore their events. */
-  private boolean hasUncapturedReset;
+  /** Whether the restored slots may lack published events of a partial task that was reset. */
+  private final boolean precedesReset;
 
   public AggregateTask(TaskContext context, TaskStore store) {
     JobPlan plan = context.getTopology().plan();
@@ -98,7 +98,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
     slots.restoreFrom(metadata.slots());
-    slots.applyResets(context.getTopology().repairs());
+    this.precedesReset = slots.applyResets(context.getTopology().repairs()) && hasCheckpoint;
     this.partialInput =
         new PartialInput(
             context, store, deltas, slots, snapshots, expiry, this::queueRow, metadata);
@@ -125,8 +125,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
-    this.restoredCursors = hasCheckpoint ? deltas.copyCursors() : new long[0];
-    maybeResendRowsAfterGap();
+    if (store.getBackup().getCheckpoint().isEmpty() && mayTopicsHaveOtherRows()) {
+      Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
+    }
   }
 
   @Override
@@ -135,6 +136,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       expiry.start();
     }
     deltas.start();
+    if (precedesReset && context.getTopology().origin() == null) {
+      throw new PermanentFailureException(
+          "the task's saved state is from before an earlier release rebuilt one of its partial tasks without their events",
+          Diagnosis.ofKind(Diagnosis.Kind.SPLIT_EVENTS_LOST));
+    }
     lostInput.start();
     partials.startWithClosedEdges();
   }
@@ -165,9 +171,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
-    hasUncapturedReset |= slots.applyResets(context.getTopology().repairs());
+    slots.applyResets(context.getTopology().repairs());
     partialInput.handlePlacement();
-    maybeResendRowsAfterGap();
     if (lacksSinkOutput()) {
       sinkAdditionNanos = Math.min(sinkAdditionNanos, context.getNanos());
     }
@@ -273,13 +278,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public CheckpointRecord describeCheckpoints() {
-    CheckpointRecord record = deltas.describeCheckpoints();
     if (expiry != null) {
-      return record.mergeRecord(expiry.describeCheckpoints());
+      return expiry.describeCheckpoints();
     }
     return deltas.hasRetainedCheckpoint()
-        ? record.mergeRecord(CheckpointRecord.HAS_CHECKPOINTS)
-        : record;
+        ? CheckpointRecord.HAS_CHECKPOINTS
+        : CheckpointRecord.NONE;
   }
 
   @Override
@@ -313,9 +317,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public Checkpointer.Urgency getUrgency() {
-    if (hasUncapturedReset) {
-      return Checkpointer.Urgency.IMMEDIATE;
-    }
     for (SinkOutput output : outputs) {
       if (output.needsFillLimit()) {
         return Checkpointer.Urgency.IMMEDIATE;
@@ -359,7 +360,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   @Override
   public OwnerMetadata captureMetadata() {
-    hasUncapturedReset = false;
     return new OwnerMetadata(
         deltas.captureCursors(),
         slots.captureState(),
@@ -387,20 +387,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   /**
-   * An earlier epoch may have published the events of a gap that this one skips. The replay does
-   * not change those keys, so their rows in the result topics would differ from reads for good.
+   * After a gap, an earlier release could switch between states with different rows without
+   * correcting the topics. No epoch restores a state of that release once the task has a backup.
    */
-  private void maybeResendRowsAfterGap() {
-    int group = context.getTopology().findGroup(context.getId().stage());
-    if (!isPublishing()
-        && context.getTopology().repairs().hasGapAfter(group, context.getId(), restoredCursors)) {
-      resendAllRows();
-    }
-  }
-
-  private void resendAllRows() {
-    restoredCursors = new long[0];
-    Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
+  private boolean mayTopicsHaveOtherRows() {
+    JobTopology job = context.getTopology();
+    return job.selectGroup(job.findGroup(context.getId().stage())).repairs().hasInputGap();
   }
 
   private int applyEntries(int partition, ByteReader entries) {

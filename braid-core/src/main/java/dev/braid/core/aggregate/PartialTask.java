@@ -177,13 +177,9 @@ public final class PartialTask implements Task, Checkpointer.Subject {
 
   @Override
   public CheckpointRecord describeCheckpoints() {
-    CheckpointRecord record = deltas.describeCheckpoints();
-    boolean needsRecord =
-        changes.countKeys() > 0
-            || context.getTopology().repairs().hasResumedFromBackup(context.getId());
-    return needsRecord && deltas.hasRetainedCheckpoint()
-        ? record.mergeRecord(CheckpointRecord.HAS_CHECKPOINTS)
-        : record;
+    return changes.countKeys() > 0 && deltas.hasRetainedCheckpoint()
+        ? CheckpointRecord.HAS_CHECKPOINTS
+        : CheckpointRecord.NONE;
   }
 
   @Override

@@ -16,10 +16,7 @@ import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.Subscription;
 import dev.braid.core.channel.TruncationStatus;
-import dev.braid.core.connector.RecordBatch;
-import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
-import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -64,7 +61,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final Subscriptions subscriptions;
   private final Cursors cursors;
   private final BackupCursors backupCursors;
-  private final PassedGaps passedGaps;
   private final String viewName;
 
   /** Whether this epoch has started from a state before its last checkpoints. */
@@ -154,7 +150,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     this.cursors = new Cursors(stored);
     this.fallbackCompleteThroughMillis = stored.completeThroughMillis();
     this.backupCursors = new BackupCursors(context, store.getBackup(), cursors, group);
-    this.passedGaps = new PassedGaps(context, cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
     handlePlacement();
   }
@@ -166,7 +161,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     isRestoring |= ReplayCheck.hasLostState(context, store);
     ReplayCheck.checkReplay(context, store, restoredCursors, isRestoring);
     unservedPartitions.set(0, cursors.size(), isRestoring);
-    passedGaps.checkRestoredCursors(store.getRestoredCheckpoint().isPresent());
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
@@ -193,10 +187,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** Returns whether the task has two checkpoints, so that a successor finds at least one. */
   public boolean hasRetainedCheckpoint() {
     return isRestoreVerified && cursors.hasRetainedCheckpoint();
-  }
-
-  public CheckpointRecord describeCheckpoints() {
-    return CheckpointRecord.ofPassedGaps(passedGaps.getCount());
   }
 
   /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
@@ -275,14 +265,22 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   }
 
   /**
-   * Skips an accepted gap or stops the task, unless it replays ahead of its fence, from a
-   * checkpoint that may be outdated.
+   * Stops the task, unless it replays ahead of its fence, from a checkpoint that may be outdated.
    */
   public void handleRefusal(Message message) {
     ReplayRefusal refusal = ReplayRefusal.readFrom(message.payload());
-    if (subscriptions.acceptMessage(message.header().sender().index(), refusal.subscription())
-        && isStarted()) {
-      skipAcceptedGap(refusal);
+    if (!subscriptions.acceptMessage(message.header().sender().index(), refusal.subscription())
+        || !isStarted()) {
+      return;
+    }
+    Diagnosis loss = refusal.diagnosis();
+    if (loss.kind() != Diagnosis.Kind.STATE_LOST) {
+      throw new PermanentFailureException(refusal.cause(), loss);
+    }
+    // Otherwise the next status repeats the subscription, and the source may know of the repair by
+    // then.
+    if (!context.getTopology().repairs().permitsRewind(context.getId())) {
+      throw new PermanentFailureException(refusal.cause(), Diagnosis.ofKind(loss.kind()));
     }
   }
 
@@ -296,7 +294,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     }
     if (isStarted() && isRestoreVerified) {
       backupCursors.maybeReplaceBackupBeforeGap();
-      passedGaps.updateCount();
     }
     deferredFrames.applyFrames();
     if (restoredTimeNanos == Clock.NEVER && hasPassedBarrier()) {
@@ -367,7 +364,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         backlogPartitions.nextClearBit(0) == cursors.size()
             ? replayVolume / BACKLOG_REPLAY_FACTOR > context.getSettings().replayBudget()
             : replayVolume > context.getCadence().getReplayBudget();
-    if (isOverBudget || hasUnsavedHaltedPartition() || passedGaps.needsCheckpoint()) {
+    if (isOverBudget || hasUnsavedHaltedPartition()) {
       return Urgency.BY_VOLUME;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
@@ -552,29 +549,5 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     long shareBytes = Math.max(MIN_CREDIT_BYTES, frameMemory.getShareBytes());
     return (int)
         Math.max(2, Math.min(context.getSettings().creditBytes(), shareBytes) / cursors.size());
-  }
-
-  private void skipAcceptedGap(ReplayRefusal refusal) {
-    Repairs repairs = context.getTopology().repairs();
-    Diagnosis loss = refusal.diagnosis();
-    int partition = loss.partition();
-    if (loss.kind() == Diagnosis.Kind.STATE_LOST) {
-      if (repairs.permitsRewind(context.getId())
-          && !repairs.hasUnacceptedGapAfter(
-              context.getId(), getSender(partition), cursors.get(partition))) {
-        // The next status repeats the subscription, and the source may know of the repair by then.
-        return;
-      }
-      throw new PermanentFailureException(refusal.cause(), Diagnosis.ofKind(loss.kind()));
-    }
-    if (loss.toOffset() <= loss.fromOffset()
-        || !repairs.permitsSkip(context.getId(), partition, loss.fromOffset(), loss.toOffset())) {
-      throw new PermanentFailureException(refusal.cause(), loss);
-    }
-    // Frames before the gap may be deferred or lost.
-    if (cursors.get(partition) == loss.fromOffset()) {
-      cursors.advance(partition, loss.toOffset(), RecordBatch.UNKNOWN_LEADER_EPOCH);
-    }
-    subscriptions.subscribe(partition);
   }
 }

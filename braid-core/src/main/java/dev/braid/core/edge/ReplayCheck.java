@@ -3,12 +3,13 @@ package dev.braid.core.edge;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.Kind;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.JobOffsets;
-import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.TaskStore;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -37,64 +38,39 @@ final class ReplayCheck {
     TaskId task = context.getId();
     boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     if (replaysLostState && !hasCheckpoint && context.getTopology().sealsWindows(task)) {
-      throw createFailure(
-          "the task has written checkpoints, but none is left under its storage prefix, and it has no backup");
+      throw new PermanentFailureException(
+          "the task has written checkpoints, but none is left under its storage prefix, and it has no backup",
+          Diagnosis.ofKind(Kind.STATE_LOST));
     }
-    if (replaysLostState || !hasCheckpoint || task.kind() == TaskKind.PARTIAL) {
-      checkResets(context, cursors);
+    // The gaps of a job that has started from another's state precede all that it has published.
+    if (context.getTopology().origin() == null) {
+      checkGaps(context, cursors);
     }
+  }
+
+  /**
+   * Stops the task if {@code cursors} precede a gap of an earlier release. It may have published
+   * the events of that gap, or an owner's replay would route them to a task that was reset.
+   */
+  private static void checkGaps(TaskContext context, long[] cursors) {
+    TaskId task = context.getId();
     int group = context.getTopology().findGroup(task.stage());
-    if ((replaysLostState || isRewoundPartialTask(context, hasCheckpoint))
-        && context.getTopology().repairs().hasGapAfter(group, task, cursors)) {
-      throw createFailure(
-          "the task lacks its last checkpoint, and its replay would cross an accepted gap");
-    }
-  }
-
-  /**
-   * Returns whether a repair has permitted the replay of a partial task that has yet to store its
-   * result. Its owners' slots count the events of each gap. A reset task replays none of those.
-   */
-  private static boolean isRewoundPartialTask(TaskContext context, boolean hasCheckpoint) {
-    TaskId task = context.getId();
-    Repairs repairs = context.getTopology().repairs();
-    if (task.kind() != TaskKind.PARTIAL) {
-      return false;
-    }
-    return hasCheckpoint
-        ? repairs.hasResumedFromBackup(task)
-            && !context.getPlacement().getCheckpointRecord(task).hasCheckpoints()
-        : repairs.permitsRewind(task) && repairs.countResets(task) == 0;
-  }
-
-  /**
-   * Stops the task if its state precedes the reset of a partial task. An owner's replay would route
-   * events to a task that starts after them. The partial task's own rows would count twice.
-   */
-  private static void checkResets(TaskContext context, long[] cursors) {
-    TaskId task = context.getId();
-    boolean isOwner = task.kind() == TaskKind.AGGREGATE;
-    Repairs repairs = context.getTopology().repairs();
-    List<TaskId> partials = isOwner ? context.getRouter().listCandidates(task) : List.of(task);
-    if (partials.stream().allMatch(partial -> repairs.countResets(partial) == 0)) {
-      return;
-    }
-    for (int partition = 0; partition < cursors.length; partition++) {
-      long resetOffset = repairs.findResetOffset(partials, partition);
-      if (cursors[partition] < resetOffset
-          && !repairs.permitsSplitEventLoss(task, partition, resetOffset)) {
-        throw createFailure(
-            "the task's saved state ends at offset %d of %s, but %s was rebuilt without the events before offset %d"
-                .formatted(
-                    JobOffsets.toKafkaOffset(cursors[partition]),
-                    context.getTopology().formatPartition(partition),
-                    isOwner ? "one of its partial tasks" : "the task",
-                    JobOffsets.toKafkaOffset(resetOffset)));
+    for (AcceptedGap gap : context.getTopology().repairs().gaps()) {
+      int partition = gap.source().index();
+      if (!gap.isSkip()
+          && (gap.affectsAnyTask(group, List.of(task)) || resetsCandidate(context, gap))
+          && cursors[partition] < gap.toOffset()) {
+        throw new PermanentFailureException(
+            "the task's saved state ends at offset %d of %s, before a gap that an earlier release has accepted"
+                .formatted(JobOffsets.toKafkaOffset(cursors[partition]), context.getTopology().formatPartition(partition)),
+            Diagnosis.ofKind(Kind.STATE_PRECEDES_GAP));
       }
     }
   }
 
-  private static PermanentFailureException createFailure(String cause) {
-    return new PermanentFailureException(cause, Diagnosis.ofKind(Kind.STATE_LOST));
+  private static boolean resetsCandidate(TaskContext context, AcceptedGap gap) {
+    return context.getId().kind() == TaskKind.AGGREGATE
+        && gap.cause() == Kind.STATE_LOST
+        && !Collections.disjoint(gap.tasks(), context.getRouter().listCandidates(context.getId()));
   }
 }

@@ -130,13 +130,6 @@ public record AcceptedGap(
         : Optional.ofNullable(lastRead);
   }
 
-  /** Returns whether a replay of {@code receiver}, which reads {@code group}, lacks this range. */
-  public boolean omitsRecordsFor(int group, TaskId receiver) {
-    return tasks.isEmpty()
-        ? source.stage() == group
-        : cause == Diagnosis.Kind.DELETED && tasks.contains(receiver);
-  }
-
   /** Returns what is lost, for the operator. */
   public String describeLoss(JobTopology job) {
     if (resultLoss != null) {

@@ -10,45 +10,43 @@ import dev.braid.state.Horizon;
  * coordinator raises it only for the task's current epoch. See journal/checkpoint-records.md.
  *
  * @param hasCheckpoints whether the task has lost its state if its storage prefix has no
- *     checkpoint. It is recorded only for owners, and for partial tasks that have rows or have
- *     resumed from a backup.
- * @param passedGapCount both retained checkpoints have passed those of the job's first so many gaps
- *     that concern the task.
+ *     checkpoint. It is recorded only for owners, and for partial tasks that have rows.
  * @param horizonMillis no horizon of the owner passes this time, and its backup has held the seal
  *     of this time (R13)
  * @param releasedEmitLimit the source may have passed every stored emit limit up to this offset
  *     (R7)
  */
-public record CheckpointRecord(
-    boolean hasCheckpoints, int passedGapCount, long horizonMillis, long releasedEmitLimit) {
-  public static final CheckpointRecord NONE = new CheckpointRecord(false, 0, Horizon.NO_TIME, 0);
+public record CheckpointRecord(boolean hasCheckpoints, long horizonMillis, long releasedEmitLimit) {
+  public static final CheckpointRecord NONE = new CheckpointRecord(false, Horizon.NO_TIME, 0);
   public static final CheckpointRecord HAS_CHECKPOINTS =
-      new CheckpointRecord(true, 0, Horizon.NO_TIME, 0);
+      new CheckpointRecord(true, Horizon.NO_TIME, 0);
 
   /** No window of the owner has expired. {@link #NONE} leaves that open for an upgraded job. */
   public static final CheckpointRecord NO_EXPIRED_WINDOWS = ofExpiry(false, Horizon.NO_TIME + 1);
 
   public static CheckpointRecord ofExpiry(boolean hasCheckpoints, long horizonMillis) {
-    return new CheckpointRecord(hasCheckpoints, 0, horizonMillis, 0);
-  }
-
-  public static CheckpointRecord ofPassedGaps(int passedGapCount) {
-    return new CheckpointRecord(false, passedGapCount, Horizon.NO_TIME, 0);
+    return new CheckpointRecord(hasCheckpoints, horizonMillis, 0);
   }
 
   public static CheckpointRecord ofEmitLimit(long releasedEmitLimit) {
-    return new CheckpointRecord(false, 0, Horizon.NO_TIME, releasedEmitLimit);
+    return new CheckpointRecord(false, Horizon.NO_TIME, releasedEmitLimit);
   }
 
   public static CheckpointRecord readFrom(ByteReader reader) {
+    return readFrom(reader, /* hasGapCount= */ false);
+  }
+
+  /** Before version 7, the cluster state also had a count of passed gaps. */
+  public static CheckpointRecord readFrom(ByteReader reader, boolean hasGapCount) {
     if (!reader.readBoolean()) {
       return NONE;
     }
+    boolean hasCheckpoints = reader.readBoolean();
+    if (hasGapCount) {
+      reader.readVarInt();
+    }
     return new CheckpointRecord(
-        reader.readBoolean(),
-        reader.readVarInt(),
-        reader.readVarLong() + Horizon.NO_TIME,
-        reader.readVarLong());
+        hasCheckpoints, reader.readVarLong() + Horizon.NO_TIME, reader.readVarLong());
   }
 
   /** Most tasks have {@link #NONE}, which takes one byte. */
@@ -58,7 +56,6 @@ public record CheckpointRecord(
       return;
     }
     writer.writeBoolean(hasCheckpoints);
-    writer.writeVarLong(passedGapCount);
     writer.writeVarLong(horizonMillis - Horizon.NO_TIME);
     writer.writeVarLong(releasedEmitLimit);
   }
@@ -72,13 +69,12 @@ public record CheckpointRecord(
   public CheckpointRecord mergeRecord(CheckpointRecord other) {
     return new CheckpointRecord(
         hasCheckpoints || other.hasCheckpoints,
-        Math.max(passedGapCount, other.passedGapCount),
         Math.max(horizonMillis, other.horizonMillis),
         Math.max(releasedEmitLimit, other.releasedEmitLimit));
   }
 
   /** Returns the record of a task that a repair rebuilds. */
   public CheckpointRecord withoutCheckpoints() {
-    return new CheckpointRecord(false, 0, horizonMillis, releasedEmitLimit);
+    return new CheckpointRecord(false, horizonMillis, releasedEmitLimit);
   }
 }

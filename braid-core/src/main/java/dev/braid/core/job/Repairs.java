@@ -25,38 +25,6 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
     return rebuildCounts.containsKey(receiver.pack());
   }
 
-  /** Returns whether a repair has permitted a backup of {@code task}, and none has rebuilt it. */
-  public boolean hasResumedFromBackup(TaskId task) {
-    return permitsRewind(task) && countRebuilds(task) == 0;
-  }
-
-  /**
-   * Returns the ranges that {@code source} omits, and that no gap names for {@code receiver}. The
-   * operator accepted them while that task's checkpoints may have covered them.
-   */
-  private List<AcceptedGap> listUnacceptedGaps(TaskId receiver, TaskId source) {
-    long acceptedOffset =
-        streamGaps(receiver, source.index())
-            .filter(gap -> gap.cause() != Diagnosis.Kind.SPLIT_EVENTS_LOST)
-            .mapToLong(AcceptedGap::toOffset)
-            .reduce(0, Math::max);
-    return gaps.stream()
-        .filter(
-            gap ->
-                gap.source().equals(source)
-                    && gap.tasks().isEmpty()
-                    && !gap.isSkip()
-                    && gap.toOffset() > acceptedOffset)
-        .toList();
-  }
-
-  /**
-   * Returns whether a replay from {@code cursor} would cross one of {@link #listUnacceptedGaps}.
-   */
-  public boolean hasUnacceptedGapAfter(TaskId receiver, TaskId source, long cursor) {
-    return listUnacceptedGaps(receiver, source).stream().anyMatch(gap -> gap.toOffset() > cursor);
-  }
-
   /** Returns whether the operator has accepted that a rebuild of {@code task} loses its expiry. */
   public boolean permitsExpiryLoss(TaskId task) {
     return streamGaps(task, 0).anyMatch(gap -> gap.cause() == Diagnosis.Kind.EXPIRY_LOST);
@@ -89,24 +57,6 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
                     .noneMatch(accepted -> accepted != null && accepted.coversLoss(loss))));
   }
 
-  /** Returns whether {@code receiver} may skip the offsets {@code [fromOffset, toOffset)}. */
-  public boolean permitsSkip(TaskId receiver, int partition, long fromOffset, long toOffset) {
-    return streamGaps(receiver, partition)
-        .filter(gap -> gap.cause() != Diagnosis.Kind.SPLIT_EVENTS_LOST)
-        .anyMatch(gap -> gap.fromOffset() <= fromOffset && toOffset <= gap.toOffset());
-  }
-
-  /** Returns whether {@code receiver} would cross a gap that is no skip, from {@code cursors}. */
-  public boolean hasGapAfter(int group, TaskId receiver, long[] cursors) {
-    return gaps.stream()
-        .anyMatch(
-            gap ->
-                !gap.isSkip()
-                    && gap.affectsAnyTask(group, List.of(receiver))
-                    && gap.source().index() < cursors.length
-                    && gap.toOffset() > cursors[gap.source().index()]);
-  }
-
   /**
    * Returns how often a partial task was reset. It then continues empty at the end of the input,
    * and its owners take over the values in their slots.
@@ -124,14 +74,6 @@ public record Repairs(List<AcceptedGap> gaps, Map<Integer, Integer> rebuildCount
         .flatMap(partial -> streamResets(partial, partition))
         .mapToLong(AcceptedGap::toOffset)
         .reduce(0, Math::max);
-  }
-
-  /** Returns whether {@code owner} may lack the split events before {@code resetOffset}. */
-  public boolean permitsSplitEventLoss(TaskId owner, int partition, long resetOffset) {
-    return streamGaps(owner, partition)
-        .anyMatch(
-            gap ->
-                gap.cause() == Diagnosis.Kind.SPLIT_EVENTS_LOST && gap.toOffset() >= resetOffset);
   }
 
   /** Returns the cursors of {@code receiver} while it has no checkpoint. */

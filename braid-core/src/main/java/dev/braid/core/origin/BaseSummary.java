@@ -23,6 +23,7 @@ import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.Horizon;
 import dev.braid.state.format.Manifest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,10 @@ final class BaseSummary {
       getCoverage(task).recordSource(source);
       return;
     }
-    recordCursors(task, ((ReceiverMetadata) metadata).cursors());
+    recordCursors(
+        task,
+        ((ReceiverMetadata) metadata).cursors(),
+        metadata instanceof OwnerMetadata owner && precedesReset(task, owner));
     if (metadata instanceof OwnerMetadata owner && owner.expiry() != null) {
       sealedMillis.put(task.pack(), owner.expiry().sealedMillis());
     } else if (metadata instanceof PartialMetadata partial && partial.expiry() != null) {
@@ -124,6 +128,8 @@ final class BaseSummary {
               wallMillis)
           .planGaps(gaps, losses);
     }
+    // The bases are read in any order.
+    splitEventLosses.sort(Comparator.comparingInt(loss -> loss.tasks().get(0).pack()));
     losses.addAll(splitEventLosses);
     losses.addAll(listDiscardedWindows());
     origin.findings().stream()
@@ -169,7 +175,15 @@ final class BaseSummary {
     return losses;
   }
 
-  private void recordCursors(TaskId receiver, StoredCursors stored) {
+  /** Returns whether the owner's slots are from before the last reset of one of its candidates. */
+  private boolean precedesReset(TaskId task, OwnerMetadata owner) {
+    List<TaskId> candidates = new KeyRouter(job).listCandidates(task);
+    long[] resetCounts = owner.slots().resetCounts();
+    return IntStream.range(0, resetCounts.length)
+        .anyMatch(index -> resetCounts[index] < job.repairs().countResets(candidates.get(index)));
+  }
+
+  private void recordCursors(TaskId receiver, StoredCursors stored, boolean precedesReset) {
     int group = job.findGroup(receiver.stage());
     List<Long> initialCursors =
         job.repairs().listInitialCursors(receiver, job.getGroup(group).startOffsets());
@@ -194,12 +208,13 @@ final class BaseSummary {
       // events.
       long resetOffset =
           resetPartials.isEmpty() ? 0 : job.repairs().findResetOffset(resetPartials, partition);
-      if (cursor < resetOffset) {
+      long firstLostOffset = precedesReset ? initialCursors.get(partition) : cursor;
+      if (firstLostOffset < resetOffset) {
         splitEventLosses.add(
             StartLoss.ofRange(
                 Diagnosis.Kind.SPLIT_EVENTS_LOST,
                 TaskId.ofSource(group, partition),
-                cursor,
+                firstLostOffset,
                 resetOffset,
                 List.of(receiver)));
       }

@@ -268,7 +268,7 @@ public final class StateCodec {
         readSuccessor(reader),
         formatVersion >= 3 && reader.readBoolean() ? readCrash(reader) : null,
         formatVersion >= 5
-            ? CheckpointRecord.readFrom(reader)
+            ? CheckpointRecord.readFrom(reader, /* hasGapCount= */ formatVersion < 7)
             : CheckpointRecord.ofExpiry(
                 formatVersion == 4 && reader.readBoolean(), Horizon.NO_TIME));
   }

@@ -26,11 +26,10 @@ final class TaskTable {
   private static final int SUCCESSOR_LOOP = 4;
   private static final int SUCCESSOR_PHASE = 5;
   private static final int HAS_CHECKPOINTS = 6;
-  private static final int PASSED_GAP_COUNT = 7;
   // These two are longs, and take two fields each.
-  private static final int HORIZON = 8;
-  private static final int RELEASED_EMIT_LIMIT = 10;
-  private static final int FIELD_COUNT = 12;
+  private static final int HORIZON = 7;
+  private static final int RELEASED_EMIT_LIMIT = 9;
+  private static final int FIELD_COUNT = 11;
   private static final Successor.Phase[] PHASES = Successor.Phase.values();
   private static final TaskChunk EMPTY_CHUNK = new TaskChunk(FIELD_COUNT);
   private static final TaskChunk[] EMPTY_STAGE = {};
@@ -109,7 +108,6 @@ final class TaskTable {
     int offset = task.index() % TaskChunk.TASK_COUNT;
     return new CheckpointRecord(
         chunk.getField(offset, HAS_CHECKPOINTS) != 0,
-        chunk.getField(offset, PASSED_GAP_COUNT),
         chunk.getLongField(offset, HORIZON) + Horizon.NO_TIME,
         chunk.getLongField(offset, RELEASED_EMIT_LIMIT));
   }
@@ -190,7 +188,6 @@ final class TaskTable {
     chunk.setField(offset, LOOP, placement.loop());
     CheckpointRecord checkpoints = placement.checkpoints();
     chunk.setField(offset, HAS_CHECKPOINTS, checkpoints.hasCheckpoints() ? 1 : 0);
-    chunk.setField(offset, PASSED_GAP_COUNT, checkpoints.passedGapCount());
     chunk.setLongField(offset, HORIZON, checkpoints.horizonMillis() - Horizon.NO_TIME);
     chunk.setLongField(offset, RELEASED_EMIT_LIMIT, checkpoints.releasedEmitLimit());
     chunk.setField(offset, SUCCESSOR_SESSION, placement.getSuccessorSession());

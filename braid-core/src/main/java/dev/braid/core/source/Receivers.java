@@ -170,15 +170,9 @@ final class Receivers {
   boolean mayRewind(int receiver) {
     JobTopology job = context.getPlacement().getTopology();
     TaskId task = index.getTask(receiver);
-    boolean isReplayChecked =
-        backupCursors[receiver] >= 0
-            || isRebuilt(receiver)
-            || !(job.sealsWindows(task) || job.repairs().hasInputGap());
-    return isReplayChecked
-        && !context
-            .getTopology()
-            .repairs()
-            .hasUnacceptedGapAfter(task, context.getId(), cursors[receiver]);
+    return backupCursors[receiver] >= 0
+        || isRebuilt(receiver)
+        || !(job.sealsWindows(task) || job.repairs().hasInputGap());
   }
 
   boolean isBehind(int receiver) {

@@ -74,7 +74,7 @@ class MessageCodecTest {
                     List.of(5, 9),
                     null,
                     new CrashRecord(2, 1, 1_800_000_000_000L, "cause"),
-                    new CheckpointRecord(true, 3, -60_000, 1L << 50)),
+                    new CheckpointRecord(true, -60_000, 1L << 50)),
                 new TaskPlacement(
                     2,
                     task,
@@ -162,7 +162,7 @@ class MessageCodecTest {
                         StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 3, 5),
                     2,
                     true,
-                    new CheckpointRecord(true, 2, 1L << 41, 7),
+                    new CheckpointRecord(true, 1L << 41, 7),
                     List.of(new ResultLoss(1, 7, -5, 1L << 41))))),
         new ControlMessage.PartitionCount(1, 2, 12),
         new ControlMessage.RuleSwitchRequest(new SwitchProposal(1, task, 3, 1L << 50)),

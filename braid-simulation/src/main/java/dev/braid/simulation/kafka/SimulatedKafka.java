@@ -147,6 +147,11 @@ public final class SimulatedKafka {
     newResultTopicId = "recreated-" + ++recreationCount;
   }
 
+  /** Ends the effect of {@link #recreateResultTopics}, for a later job with topics of its own. */
+  public void forgetResultTopicRecreation() {
+    newResultTopicId = null;
+  }
+
   /** Replaces the listener of the result topics that are first used from now on. */
   public void setResultListener(ResultListener resultListener) {
     this.resultListener = resultListener;

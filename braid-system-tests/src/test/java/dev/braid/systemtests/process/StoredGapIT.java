@@ -79,6 +79,40 @@ class StoredGapIT {
     countRound(JOB, "results");
   }
 
+  @Test
+  void tasksWhoseCheckpointsPrecedeAGapServeNoLowerRow() throws Exception {
+    startSample("unsaved");
+
+    waitForFailure("aggregate-totals-0", "aggregate-totals-1", "before a gap", "--from");
+    assertThat(readTotals(JOB)).isEmpty();
+    assertThat(readTopicTotals("results")).isEqualTo(expectedTotals);
+
+    assertThat(startNewJob("--accept-loss")).contains("offsets 10000 to 19999");
+    expectedTotals.replaceAll((key, total) -> total / 2);
+    assertExactResults(NEW_JOB, "new-results");
+    countRound(NEW_JOB, "new-results");
+  }
+
+  @Test
+  void sinkStopsIfAnEarlierRestoreHasLeftHigherRowsInItsTopic() throws Exception {
+    startSample("switched");
+    Map<String, Long> topicTotals = readTopicTotals("results");
+    assertThat(topicTotals).isNotEqualTo(expectedTotals);
+    waitForFailure("--take-over");
+
+    // The command fails if it sees the failure below.
+    Polling.waitUntilAsserted(
+        () -> {
+          braid.runCommand("repair", JOB, "--take-over");
+          assertThat(client.getJob(JOB).get("failures").toString()).contains("a higher version");
+        });
+
+    assertThat(readTopicTotals("results")).isEqualTo(topicTotals);
+    assertThat(startNewJob("--accept-loss")).contains("diverged");
+    assertExactResults(NEW_JOB, "new-results");
+    countRound(NEW_JOB, "new-results");
+  }
+
   private void startSample(String scenario) throws Exception {
     Path clusterDirectory = directory.toRealPath().resolve("cluster");
     braid = new BraidScript(directory);
