@@ -21,6 +21,8 @@ KAFKA_ADDRESS = "127.0.0.1:9092"
 KAFKA_OPTIONS = f"bootstrap_servers = '{KAFKA_ADDRESS}'"
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.time()
+# (partition, offset, k) of each produced event that has the field k
+PRODUCED_EVENTS = []
 
 
 def get_program(release="new"):
@@ -225,6 +227,11 @@ class Kafka:
             _, error_code, offset = struct.unpack_from(">ihq", reply, 10 + len(topic))
             assert error_code == 0, f"Produce failed with error code {error_code}"
             first_offset = offset if first_offset is None else first_offset
+            PRODUCED_EVENTS.extend(
+                (partition, offset + index, value["k"])
+                for index, value in enumerate(values[start : start + 2000])
+                if isinstance(value, dict) and "k" in value
+            )
         return first_offset
 
     def read_rows(self, topic):
@@ -268,7 +275,7 @@ def list_order_violations(rows_by_key):
 
 
 class RepairRefusedError(Exception):
-    """--accept-loss was refused, which ends a scenario: the job stays stopped."""
+    """--accept-loss was refused, which ends a scenario. Its argument is the cluster."""
 
 
 class Cluster:
@@ -395,8 +402,8 @@ class Cluster:
             f" {result.stdout.strip()[:1200]}"
         )
         is_refused = "cannot continue without lowering" in result.stdout
-        if check and is_refused and "--accept-loss" in arguments:
-            raise RepairRefusedError(result.stdout.strip())
+        if is_refused and "--accept-loss" in arguments:
+            raise RepairRefusedError(self)
         if check and result.returncode:
             raise RuntimeError(f"braid {arguments[0]} exited with {result.returncode}")
         return result
@@ -464,12 +471,53 @@ class Environment:
         return self.clusters[-1]
 
 
-def run_until_refusal(scenario, environment):
+def continue_as_new_job(kafka, cluster):
+    """Start a job from the state of `counts`. It must lack no event outside the losses it names."""
+    sql = (cluster.directory / "counts.sql").read_text().replace("'results'", "'new-results'")
+    cluster.run_command("cancel", "counts", "--force", check=True)
+    cluster.submit_job("new-counts", sql, "--from", "counts", "--accept-loss")
+    cluster.wait_until_caught_up("new-counts")
+    losses = cluster.get_status("new-counts")["origin"]["losses"]
+    totals = {row["k"]: row["version"] for row in cluster.export_rows("new-counts", "totals")}
+
+    def is_named(partition, offset):
+        return any(
+            loss["cause"] == "diverged"
+            or loss["partition"] == partition
+            and loss["from_offset"] <= offset
+            and (loss["cause"] == "truncated" or offset < loss["to_offset"])
+            for loss in losses
+        )
+
+    def has_equal_topic():
+        rows_by_key = kafka.read_rows("new-results")
+        return totals == {rows[-1]["k"]: rows[-1]["version"] for rows in rows_by_key.values()}
+
+    produced = collections.Counter(key for _, _, key in PRODUCED_EVENTS)
+    required = collections.Counter(key for *event, key in PRODUCED_EVENTS if not is_named(*event))
+    wrong_keys = [
+        key for key in produced | totals if not required[key] <= totals.get(key, 0) <= produced[key]
+    ]
+    has_sink = "'new-results'" in sql
+    is_topic_wrong = has_sink and not wait_until(has_equal_topic, 15)
+    violations = has_sink and list_order_violations(kafka.read_rows("results"))
+    return wrong_keys or is_topic_wrong or violations, (
+        f"a new job names {[loss['loss'] for loss in losses]}, and counts {sum(totals.values())} of"
+        f" {len(PRODUCED_EVENTS)} events; wrong keys: {wrong_keys[:3]}; its topic differs:"
+        f" {is_topic_wrong}; falling versions of the original: {violations}"
+    )
+
+
+def run_and_continue(scenario, environment):
+    """Run the scenario. If it ends with a job that needs a successor, check that one too."""
     try:
-        return scenario(environment)
-    except RepairRefusedError:
-        violations = list_order_violations(environment.kafka.read_rows("results"))
-        return violations, f"the repair was refused; falling versions: {violations}"
+        has_bug, summary = scenario(environment)
+    except RepairRefusedError as refusal:
+        return continue_as_new_job(environment.kafka, refusal.args[0])
+    for cluster in [] if has_bug else environment.clusters:
+        if "--from counts" in str(cluster.get_status("counts").get("failures")):
+            return continue_as_new_job(environment.kafka, cluster)
+    return has_bug, summary
 
 
 def run_scenario(scenario):
@@ -477,7 +525,7 @@ def run_scenario(scenario):
     environment = Environment(pathlib.Path(tempfile.mkdtemp(prefix="braid-")).resolve())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
-        has_bug, summary = run_until_refusal(scenario, environment)
+        has_bug, summary = run_and_continue(scenario, environment)
         exit_code, summary = int(bool(has_bug)), ("BUG: " if has_bug else "OK: ") + summary
     except Exception as error:
         traceback.print_exc()
