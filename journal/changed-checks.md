@@ -322,3 +322,15 @@ No second reader has checked these yet.
 
 `ScaleRunIT.runWithFaultsIsTimedAndExact` now runs the action `all`, which calls the same steps, with two verifiers and a replacement. It keeps every assertion, for both verifiers.
 `realOwnersAmongStubWorkersAreExact` passes `--coordinators=3 --tls`, which were the defaults. In a run with `--replace-after`, P4 allows one move of a task that ends on a replacement.
+
+## Refused repairs, and stored gaps
+
+`RepairOutcomes.assertRefused` now takes the task and the cause. Every schedule that calls it continues with `assertNewJobIsExact`, which requires the named causes
+and every other event. That found two bugs in `submit --from`: an unreadable range and a lower slot that only a receiver had found were [ignored](start-from-state.md#details-that-the-first-design-missed).
+
+These changed because a task [no longer crosses a gap of an earlier release](skips.md#gaps-of-earlier-releases):
+
+- `GapAtUpgradeTest.ownerSkipsItsStoredGapAndGetsItsSplitEvents` became `ownerThatPrecedesItsStoredGapStops`, with the same schedule.
+- With held checkpoints, `storedGapHidesNoLaterLoss` stops the owner instead of the sink. The topic must still keep its row.
+- `ownerKeepsTheFrozenSlotsOfAResetPartialTask` lets the owner checkpoint the reset before its first restart. `ownerThatHasNotSavedAResetLowersNoRead` has the other case.
+- `LostStateScheduleTest.ownerNeedsItsBackupAfterAStoredReset` requests a backup after the reset, since a backup of this release cannot precede the reset of an earlier one.

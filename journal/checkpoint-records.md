@@ -24,7 +24,7 @@ A successor therefore starts with everything that its predecessors have seen sto
 
 | Component | Reported | What waits for it | A successor that precedes it |
 | --- | --- | --- | --- |
-| Passed gaps | Once both retained checkpoints have passed a gap | Nothing | Stops, and the repair names the gaps |
+| Passed gaps ([removed](skips.md#gaps-of-earlier-releases) in format 7) | Once both retained checkpoints have passed a gap | Nothing | Stops, and the repair names the gaps |
 | An owner or partial task has checkpoints | Once it has two, and a partial task has rows | Nothing | Stops, and needs a backup or a rebuild |
 | Horizon | Once all partial tasks have stored it | The horizon | Waits for all partial tasks, and stops if none has it |
 | Released emit limit | Once a checkpoint holds a higher limit | Reading past the old limit | Takes Kafka's end offset as its head |

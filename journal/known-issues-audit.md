@@ -46,6 +46,9 @@ It read the proofs in [`bugs/`](bugs), the remaining expected failures and some 
 | A second cluster can miss the reservation of an empty result topic | `TopicReservationIT.earlierReleaseFindsTheLockAndItsHolder` and `markerYieldsToALockThatAnEarlierReleaseHasCreatedMeanwhile`, fixed after the audit. [One case](topic-reservations.md#earlier-releases) is a fault in the code of release 0.4. |
 | A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
 | A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
+| Records that a second unclean election restores can count twice | `GapAtUpgradeTest.recordsThatASecondUncleanElectionRestoresAreNotCountedAgain`. Its author added this row and the next two after the audit. |
+| A backup that follows a job's last gap does not correct the result topic | `StoredGapIT.sinkStopsIfAnEarlierRestoreHasLeftHigherRowsInItsTopic` |
+| A take-over keeps the rows that the previous holder has lowered | `StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`. An upgrade does not repeat the comparison for a take-over that an earlier release has completed. |
 
 ### No possible fix
 
@@ -89,13 +92,10 @@ The author of these fixes wrote this table, so a second reader has yet to confir
 | A loss of input that only the result topic shows can go unnoticed | Split from "Rows can cover less" after the audit. The topic has the evidence, so [a fix is possible](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone). Its test is expected to fail. |
 | A task restores another task's backup if an earlier release wrote it | Its test is still expected to fail. |
 | A deletion of a task's objects together with its source's can go unnoticed | The repair is now refused, but the test was deleted without a replacement. |
-| Records that a second unclean election restores can count twice | The unit test calls `requireEpoch` itself, so it passes even if `SourceTask` does not. |
 | An owner that crashes together with an unreadable partial task loses earlier split events | The repair is now refused, but the test was deleted without a replacement. |
 | A source's backup can restore an emit limit whose release no coordinator has recorded | Its test is still expected to fail. |
 | A run that is corrupted shortly before its task loses its disk cache stops that task | It is narrowed. The test passes only because it now requests a backup first. |
 | A backup needs earlier records if its source has discarded their hot sets | The cause is unchanged, and the test was deleted. |
-| A backup that follows a job's last gap does not correct the result topic | No repair creates a lowered state now, but earlier releases have. The test was deleted. |
-| A take-over keeps the rows that the previous holder has lowered | It is narrowed to rows that an earlier release has lowered, and has no test. |
 
 ## After the automatic backups
 

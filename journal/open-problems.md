@@ -32,8 +32,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
   source, or whether the source still serves replays.
 - Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - Closed connections with [pipelined long polls](bugs/pipelined-long-polls-fill-port.md) fill a port.
-- A backup that follows the job's last gap [does not correct the result topic](bugs/restart-rescans-result-topic.md#what-remains). The fix for it made repeated crashes scan the topic, and was narrowed.
-- By the code, an owner that no repair has named can [leave lowered rows in a topic](bugs/backup-after-lossy-rebuild-skips-topic.md#what-remains) after a fallback and a restore.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge. A second cluster that cannot connect to it runs no task, but leaves it a state that it [cannot read](bugs/second-cluster-displaces-earlier-release.md#the-fence).
@@ -85,8 +83,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 ## Backups and skips
 
 - A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
-- A job whose gap of an earlier release is not yet in all checkpoints at the upgrade can serve lower reads once, and its sink then stops.
-- `PassedGaps` and most of `ReplayCheck` exist only as guards for stored gaps.
 - An owner with a retention that loses its checkpoints before its first backup needs `braid repair`, although nothing has expired.
 
 ## SQL
@@ -238,7 +234,6 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
-- Schedules that end in `RepairOutcomes.assertRefused` accept any refusal and any failed task. They check no cause, and do not continue with a new job.
 - `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink. An expected failure shows the other owners' reads.
 - `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.

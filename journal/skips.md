@@ -48,6 +48,23 @@ lowest cursor for each receiver. That would store a value for each pair of tasks
 - A mirror of a topic and a topic of new, equal events hold the same bytes, so no node can tell them apart. The operator states the offsets.
 - A sink's scan of a replaced topic began at an offset of the first topic, and took the versions in its first request for 0. A replacement is always empty, so all its records count.
 
+## Gaps of earlier releases
+
+Such a gap can omit events that a task has published. The cluster state counted the gaps that a task's checkpoints had passed (`PassedGaps`), and only a state
+before one of those was refused. A crash just after the repair, followed by the upgrade, therefore still lowered reads.
+
+| Option | Result |
+| --- | --- |
+| Withhold reads until the sinks have compared the rows | A view without a sink has no evidence. |
+| Stop only if the task has published events of the gap | Nothing stored says so. |
+| Stop every task whose cursors precede such a gap, or whose slots precede a reset (chosen) | It needs no record, so `PassedGaps`, its count and a receiver's skipping of a gap are deleted. A job whose gap omitted nothing published can stop needlessly, and continues under a new name. |
+
+An earlier release could also leave a topic with the rows of another state of the same owner. The first fix took each epoch without a checkpoint for a restore, and
+[scanned the topic after crashes](bugs/restart-rescans-result-topic.md). Now an owner with such a gap resends all rows until it has a backup, which it requests at once.
+No later epoch restores a checkpoint from before the backup, so no further switch is possible.
+
+`StoredGapIT` resumes four stores in which release 0.4.1 has accepted such losses.
+
 ## Checks
 
 `specs/skip.pml` has 2.9 million states with 2 offsets, and each of its 8 mutations fails. With 3 offsets it has 51 million states, and passed once in 4 minutes.

@@ -24,3 +24,5 @@ the task's objects, such as the last checkpoint's epoch in the cluster state, wh
 two manual restores after a loss, the second of which discards exact state, while the delay needed only two crashes within a checkpoint interval.
 
 An owner that crashes twice before its first checkpoint after a new gap still resends all its rows.
+
+**Later:** The remaining case [is fixed](../skips.md#gaps-of-earlier-releases). `StoredGapIT.sinkStopsIfAnEarlierRestoreHasLeftHigherRowsInItsTopic` has its schedule.
