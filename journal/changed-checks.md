@@ -334,3 +334,16 @@ These changed because a task [no longer crosses a gap of an earlier release](ski
 - With held checkpoints, `storedGapHidesNoLaterLoss` stops the owner instead of the sink. The topic must still keep its row.
 - `ownerKeepsTheFrozenSlotsOfAResetPartialTask` lets the owner checkpoint the reset before its first restart. `ownerThatHasNotSavedAResetLowersNoRead` has the other case.
 - `LostStateScheduleTest.ownerNeedsItsBackupAfterAStoredReset` requests a backup after the reset, since a backup of this release cannot precede the reset of an earlier one.
+- The mutation `r9-markers-of-a-gap-are-lost` is removed, since no task of this release crosses such a gap.
+
+A script in `reproductions/operator` whose repair is refused now continues as a new job. Each key must have all its events outside the named losses, and the new topic must
+equal the reads. The scripts below are deleted. They needed a repair that lowers rows, or a task that waits for an operator although it has a backup.
+
+| Deleted scripts | Replacement |
+| --- | --- |
+| `deleted-source-and-owner-lose-counts`, `deleted-source-and-partial-task-lower-hot-key`, `deleted-partial-task-lowers-hot-key`, `topic-keeps-removed-key`, `topic-keeps-row-after-partial-reset` | `deleted-state-needs-new-job`, which also deletes the backups |
+| `take-over-keeps-lowered-rows`, `backup-after-lossy-rebuild-skips-topic` | `StoredGapIT` |
+| `backup-skips-source-gap`, `partial-backup-skips-rebuilt-source-gap`, `source-and-owner-backups-skip-gap`, `source-and-partial-backups-lower-hot-key`, `source-backup-hides-partial-backup`, `partial-backup-counts-twice`, `owner-crash-after-partial-rebuild-fails`, `owner-crash-after-partial-rebuild-loses-events`, `jobs/rebuild-loses-retained-hot-key-events` | `LostStateScheduleTest` and `GapAtUpgradeTest`, in the simulation only |
+| `intact-partial-task-is-reset`, `source-rebuild-resets-intact-partial-task` | `AcceptedLossTest`, in the simulation only |
+| `long-retention-loses-expired-count`, `owner-and-partial-backups-return-expired-window` | `ExpiryScheduleTest`, in the simulation only |
+| `repeated-tombstone-fails-sink`, `earlier-gap-gets-no-tombstones`, `topic-omits-row-after-lowered-row`, `stop-times-out-during-row-comparison`, `cancel-hangs-after-partial-reset`, `restart-rescans-result-topic`, `resend-blocks-exports` | None. The tombstones, resets and repeated comparisons that they tested no longer exist. |

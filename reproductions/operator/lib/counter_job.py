@@ -1,11 +1,9 @@
-"""A job with one view and one sink, and the operator's steps of docs/operations.md#rebuilds."""
+"""A job with one view and one sink."""
 import random
 
 import collections
 import contextlib
-import os
 import shutil
-import time
 from harness import KAFKA_OPTIONS, wait_until
 
 SQL = f"""CREATE SOURCE events (k VARCHAR NOT NULL) WITH ({KAFKA_OPTIONS}, topic = 'events');
@@ -47,34 +45,16 @@ class CounterJob:
             self.cluster.send_request("POST", "/v1/jobs", {"name": "counts", "sql": SQL})[0] == 201
         )
 
-    def create_backup(self, task):
-        task_directory = self.get_task_directory(task)
+    def delete_state(self, *tasks):
+        """Delete the checkpoints and backups of the tasks."""
+        directories = [self.get_task_directory(task) for task in tasks]
         with self.suspend_job():
-            shutil.copytree(task_directory, self.directory / "backup" / task)
-        self.cluster.wait_until_caught_up("counts")
+            for directory in directories:
+                shutil.rmtree(directory)
+                shutil.rmtree(str(directory).replace("/jobs/", "/backups/"))
 
-    def corrupt_checkpoints(self, task):
-        """Truncate the task's checkpoints, and wait until it has failed."""
-        task_directory = self.get_task_directory(task)
-        with self.suspend_job():
-            for path in task_directory.glob("*.checkpoint"):
-                os.truncate(path, path.stat().st_size // 2)
-        wait_until(
-            lambda: self.cluster.get_tasks("counts")[task]["state"] == "failed",
-            40,
-            f"the failure of {task}",
-        )
-
-    def restore_backup(self, task):
-        """Copy the backup to the storage prefix, restart the task, and repair it without --accept-loss if it
-        asks for that."""
-        task_directory = self.get_task_directory(task)
-        shutil.rmtree(task_directory)
-        shutil.copytree(self.directory / "backup" / task, task_directory)
-        self.cluster.run_command("restart", "counts", task)
-        time.sleep(2)
-        if self.cluster.get_status("counts")["failures"]:
-            self.cluster.run_command("repair", "counts")
+    def wait_for_failure(self):
+        wait_until(lambda: self.cluster.get_status("counts").get("failures"), 40, "a failure")
 
     def read_totals(self):
         return {row["k"]: row["total"] for row in self.cluster.export_rows("counts", "totals")}

@@ -471,9 +471,10 @@ class Environment:
         return self.clusters[-1]
 
 
-def continue_as_new_job(kafka, cluster):
+def continue_as_new_job(environment, cluster):
     """Start a job from the state of `counts`. It must lack no event outside the losses it names."""
-    sql = (cluster.directory / "counts.sql").read_text().replace("'results'", "'new-results'")
+    kafka, job_file = environment.kafka, next(environment.directory.glob("*/counts.sql"))
+    sql = job_file.read_text().replace("'results'", "'new-results'")
     cluster.run_command("cancel", "counts", "--force", check=True)
     cluster.submit_job("new-counts", sql, "--from", "counts", "--accept-loss")
     cluster.wait_until_caught_up("new-counts")
@@ -513,10 +514,10 @@ def run_and_continue(scenario, environment):
     try:
         has_bug, summary = scenario(environment)
     except RepairRefusedError as refusal:
-        return continue_as_new_job(environment.kafka, refusal.args[0])
+        return continue_as_new_job(environment, refusal.args[0])
     for cluster in [] if has_bug else environment.clusters:
         if "--from counts" in str(cluster.get_status("counts").get("failures")):
-            return continue_as_new_job(environment.kafka, cluster)
+            return continue_as_new_job(environment, cluster)
     return has_bug, summary
 
 
