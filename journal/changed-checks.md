@@ -334,6 +334,7 @@ These changed because a task [no longer crosses a gap of an earlier release](ski
 - With held checkpoints, `storedGapHidesNoLaterLoss` stops the owner instead of the sink. The topic must still keep its row.
 - `ownerKeepsTheFrozenSlotsOfAResetPartialTask` lets the owner checkpoint the reset before its first restart. `ownerThatHasNotSavedAResetLowersNoRead` has the other case.
 - `LostStateScheduleTest.ownerNeedsItsBackupAfterAStoredReset` requests a backup after the reset, since a backup of this release cannot precede the reset of an earlier one.
+- Tasks with different bases now get a loss each, so `StartFromStateTest.truncatedRecordsAreNamedAndTheirReplacementsCountOnce` expects two if only the owner is rolled back.
 - The mutation `r9-markers-of-a-gap-are-lost` is removed, since no task of this release crosses such a gap.
 
 A script in `reproductions/operator` whose repair is refused now continues as a new job. Each key must have all its events outside the named losses, and the new topic must

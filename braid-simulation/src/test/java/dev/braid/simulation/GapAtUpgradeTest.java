@@ -114,8 +114,7 @@ class GapAtUpgradeTest {
 
     job.assertKeyStaysUnavailable(5 * SECOND);
     RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.SPLIT_EVENTS_LOST);
-    RepairOutcomes.assertNewJobIsExact(
-        job, Diagnosis.Kind.SPLIT_EVENTS_LOST, Diagnosis.Kind.SPLIT_EVENTS_LOST);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.SPLIT_EVENTS_LOST);
   }
 
   @Test

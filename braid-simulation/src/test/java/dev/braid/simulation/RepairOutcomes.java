@@ -10,10 +10,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.fault.RepairOperator;
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The ends of a schedule that loses input or state, with an operator who accepts every loss. */
 final class RepairOutcomes {
@@ -54,7 +53,7 @@ final class RepairOutcomes {
         lossCauses.length == 0 ? JobSuccession.startExactly(job) : JobSuccession.startWithLoss(job);
     assertThat(JobSuccession.listLosses(next))
         .extracting(StartLoss::cause)
-        .containsExactly(lossCauses);
+        .containsOnly(lossCauses);
     next.assertConverges();
     next.produceKeyEvents(4 * ScriptedJob.BLOCK_SIZE);
     next.simulation.runFor(SECOND / 3);

@@ -65,6 +65,21 @@ class SkipScheduleTest {
   }
 
   @Test
+  void skipOfARebuiltSourceNamesOnlyUncountedOffsets() {
+    job.faults.restartTask(SOURCE, 2 * SECOND);
+    job.simulation.runFor(SECOND);
+    job.produceColdEvents(0, 3);
+    job.getInputLog().deleteRecordsBefore(9);
+    Damage.loseStateAndBackup(job.simulation, SOURCE, /* deletesObjects= */ true);
+
+    RepairOutcomes.assertRepaired(job);
+
+    assertThat(job.simulation.getTopology().repairs().gaps())
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.findFirstLostOffset()).isEqualTo(6));
+  }
+
+  @Test
   void successorReportsTheStoredHead() {
     job.produceKeyEvents(2);
     job.readUntilKeyIsCurrent();

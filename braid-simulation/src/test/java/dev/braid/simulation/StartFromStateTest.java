@@ -80,6 +80,28 @@ class StartFromStateTest {
   }
 
   @Test
+  void eachTaskIsNamedWithTheRangeThatItsOwnBaseLacks() {
+    produceAndSaveEvents(1);
+    long savedOffset = job.getInputLog().getEndOffset();
+    Runnable rollback = captureState(job, job.owner);
+    produceAndSaveEvents(1);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    rollback.run();
+    deleteState(job, job.partials.get(0));
+    long endOffset = deleteInput();
+
+    ScriptedJob next = JobSuccession.startWithLoss(job);
+
+    assertThat(JobSuccession.listLosses(next))
+        .containsExactly(
+            StartLoss.ofRange(
+                Diagnosis.Kind.DELETED, SOURCE, 0, endOffset, List.of(job.partials.get(0))),
+            StartLoss.ofRange(
+                Diagnosis.Kind.DELETED, SOURCE, savedOffset, endOffset, List.of(job.owner)));
+    next.assertConverges();
+  }
+
+  @Test
   void slotThatIsAheadOfItsPartialTaskStaysIgnoredInEveryLaterJob() {
     produceAndSaveEvents(2);
     List<Runnable> rollbacks =
@@ -181,12 +203,12 @@ class StartFromStateTest {
 
     ScriptedJob next = JobSuccession.startWithLoss(job);
 
+    assertThat(JobSuccession.listLosses(next).get(0).fromOffset()).isEqualTo(truncationOffset);
     assertThat(JobSuccession.listLosses(next))
-        .singleElement()
-        .satisfies(
+        .hasSize(areCheckpointed ? 2 : 1)
+        .allSatisfy(
             loss -> {
               assertThat(loss.cause()).isEqualTo(Diagnosis.Kind.TRUNCATED);
-              assertThat(loss.fromOffset()).isEqualTo(truncationOffset);
               assertThat(loss.toOffset())
                   .isEqualTo(JobOffsets.fromKafkaOffset(1, truncationOffset));
             });

@@ -62,7 +62,9 @@ final class ReplayCheck {
           && cursors[partition] < gap.toOffset()) {
         throw new PermanentFailureException(
             "the task's saved state ends at offset %d of %s, before a gap that an earlier release has accepted"
-                .formatted(JobOffsets.toKafkaOffset(cursors[partition]), context.getTopology().formatPartition(partition)),
+                .formatted(
+                    JobOffsets.toKafkaOffset(cursors[partition]),
+                    context.getTopology().formatPartition(partition)),
             Diagnosis.ofKind(Kind.STATE_PRECEDES_GAP));
       }
     }

@@ -130,6 +130,14 @@ public record AcceptedGap(
         : Optional.ofNullable(lastRead);
   }
 
+  /** Returns the first offset that may be uncounted. Every task has those before a skip's head. */
+  public long findFirstLostOffset() {
+    return headOffset == null
+            || JobOffsets.getGeneration(fromOffset) != JobOffsets.getGeneration(toOffset)
+        ? fromOffset
+        : Math.max(fromOffset, Math.min(headOffset, toOffset));
+  }
+
   /** Returns what is lost, for the operator. */
   public String describeLoss(JobTopology job) {
     if (resultLoss != null) {

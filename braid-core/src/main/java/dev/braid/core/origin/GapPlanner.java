@@ -252,13 +252,12 @@ final class GapPlanner {
     long firstLostOffset = Math.max(gap.fromOffset(), coverage.getLowestCursor());
     long firstUnreadOffset = Math.max(gap.fromOffset(), coverage.getSourcePosition());
     if (firstLostOffset < gap.toOffset()) {
-      losses.add(
-          StartLoss.ofRange(
-              gap.cause(),
-              source,
-              firstLostOffset,
-              gap.toOffset(),
-              coverage.listReceiversBefore(gap.toOffset())));
+      coverage
+          .groupReceiversByFirstLostOffset(firstLostOffset, gap.toOffset())
+          .forEach(
+              (offset, tasks) ->
+                  losses.add(
+                      StartLoss.ofRange(gap.cause(), source, offset, gap.toOffset(), tasks)));
     } else if (firstUnreadOffset < gap.readOffset()) {
       losses.add(
           StartLoss.ofRange(

@@ -14,7 +14,10 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What the base checkpoints cover of one source's partition. Its size is independent of the number
@@ -112,14 +115,21 @@ final class PartitionCoverage {
     return hotSets;
   }
 
-  /** Returns the {@link StartLoss#tasks} of a range that ends at {@code offset}. */
-  List<TaskId> listReceiversBefore(long offset) {
-    List<TaskId> receivers =
-        lowestCursors.stream()
-            .filter(cursor -> cursor.offset() < offset)
-            .map(Cursor::receiver)
-            .toList();
-    return receivers.size() > MAX_NAMED_TASKS ? List.of() : receivers;
+  /**
+   * Returns the receivers that lack a part of {@code [fromOffset, toOffset)}. If they are too many
+   * to name, the one entry has {@code fromOffset} and no task.
+   */
+  Map<Long, List<TaskId>> groupReceiversByFirstLostOffset(long fromOffset, long toOffset) {
+    List<Cursor> cursors =
+        lowestCursors.stream().filter(cursor -> cursor.offset() < toOffset).toList();
+    return cursors.size() > MAX_NAMED_TASKS
+        ? Map.of(fromOffset, List.of())
+        : cursors.stream()
+            .collect(
+                Collectors.groupingBy(
+                    cursor -> Math.max(fromOffset, cursor.offset()),
+                    TreeMap::new,
+                    Collectors.mapping(Cursor::receiver, Collectors.toUnmodifiableList())));
   }
 
   private void recordPosition(long offset, int leaderEpoch) {

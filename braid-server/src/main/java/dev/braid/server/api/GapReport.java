@@ -38,7 +38,7 @@ record GapReport(
         resultLoss == null
             ? job.locateSource(gap.source().index()).partition()
             : resultLoss.partition(),
-        JobOffsets.toKafkaOffset(gap.fromOffset()),
+        JobOffsets.toKafkaOffset(gap.findFirstLostOffset()),
         JobOffsets.toKafkaOffset(gap.toOffset()),
         Labels.formatEnum(gap.cause()),
         gap.describeLoss(job),
