@@ -26,3 +26,16 @@ The ids of the topics are one joined string, like their names. Every check that 
 - A recreated topic began a new generation of offsets in every source. Now only its own sources do, and the others do not restart.
 
 A topic cannot be added by an update, because `complete_through` and expired windows have already passed its records. A column with a record's topic is not built.
+
+An independent test found that `submit --from` took the same topics in another order for replacements, and advised `--resume-from earliest`, which would have
+counted all of them twice. It now refuses a known topic id in another position.
+
+## Measurements
+
+Two workers on four shared cores worked off the same events in one topic of 6 partitions and in three topics of 2, in alternating runs on the same JVMs.
+Times are seconds from `braid submit` until the total was complete, and every total was the same. The first runs include the JVMs' warm-up.
+
+| Events | One topic | Three topics |
+| --- | --- | --- |
+| 9 million | 11.3, 4.6, 3.5, 2.7 | 6.3, 4.1, 3.3, 3.1 |
+| 3,000 | 1.0, 1.1, 1.2 | 1.2, 1.1, 1.1 |

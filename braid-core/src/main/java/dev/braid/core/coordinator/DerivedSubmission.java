@@ -79,9 +79,20 @@ public record DerivedSubmission(
 
   /**
    * Returns {@code described}, the input as Kafka has it now, in the order of the sources of {@code
-   * original}, or throws {@link OperationException} if it has too few partitions.
+   * original}, or throws {@link OperationException} if it has too few partitions or reorders
+   * topics.
    */
   public static InputTopic arrangeInput(JobTopology original, InputTopic described) {
+    List<String> ids = described.listTopicIds();
+    for (int index = 0; index < ids.size(); index++) {
+      int originalIndex = original.input().listTopicIds().indexOf(ids.get(index));
+      if (originalIndex >= 0 && originalIndex != index) {
+        throw createConflict(
+            "topic '%s' must stay in position %d of the source's topics, or its records would count twice"
+                .formatted(
+                    original.plan().source().listTopics().get(originalIndex), originalIndex + 1));
+      }
+    }
     checkPartitionCounts(original, described);
     return described.withLayout(
         original.input().createLayout().withPartitionsOf(described.createLayout()));

@@ -45,11 +45,17 @@ public record StartLoss(
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
       return "the events of hot keys before offset %d of %s".formatted(to, partition);
     }
+    String topic = job.findTopicLabel(source.index());
     String records =
         JobOffsets.getGeneration(fromOffset) == JobOffsets.getGeneration(toOffset)
             ? "offsets %d to %d of %s".formatted(from, to - 1, partition)
             : "the records that %s had from offset %d on, unless it has them again from offset %d on"
                 .formatted(partition, from, to);
+    if (cause == Diagnosis.Kind.TOPIC_CHANGED && topic != null) {
+      records =
+          "the records from offset %d on in the former topic's partition %d, unless topic '%s' has them again from offset %d on"
+              .formatted(from, job.locateSource(source.index()).partition(), topic, to);
+    }
     return affectsOnlySource() ? "no events, but the rejected_count of " + records : records;
   }
 }

@@ -63,6 +63,13 @@ public record SourcePlan(
     return splitTopics(topic);
   }
 
+  /** Returns text such as {@code topic 'a'} or {@code topics 'a', 'b'}. */
+  public String describeTopics() {
+    return (listTopics().size() == 1 ? "topic '" : "topics '")
+        + String.join("', '", listTopics())
+        + "'";
+  }
+
   public SourcePlan withBootstrapServers(String servers) {
     return withTopic(servers, topic);
   }

@@ -106,7 +106,7 @@ public final class SampleCheck {
   public List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
     String sample =
-        "%s sampled records of topic '%s'".formatted(recordCount, plan.source().topic());
+        "%s sampled records of %s".formatted(recordCount, plan.source().describeTopics());
     for (Probe probe : isMajority(sourceProbe.rejectedCount) ? List.of(sourceProbe) : viewProbes) {
       if (isMajority(probe.rejectedCount)) {
         warnings.add(

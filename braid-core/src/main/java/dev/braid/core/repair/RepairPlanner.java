@@ -200,11 +200,10 @@ public final class RepairPlanner {
   }
 
   private void checkInputTopic(List<TaskReport> failures, ResumeOffsets resumeOffsets) {
-    String topic = job.plan().source().topic();
     if (resumeOffsets.isStated() && !isInputRecreated()) {
       throw new IllegalArgumentException(
-          "--resume-from applies only to a recreated input topic, but '%s' is the one that the job has read"
-              .formatted(topic));
+          "--resume-from applies only to a recreated input topic, but the job still has the %s that it has read"
+              .formatted(job.plan().source().describeTopics()));
     }
     Set<TaskId> failedTasks = failures.stream().map(TaskReport::task).collect(Collectors.toSet());
     for (TaskId task : job.listTasks()) {

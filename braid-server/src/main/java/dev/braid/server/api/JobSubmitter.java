@@ -242,10 +242,13 @@ final class JobSubmitter {
           topics
               .bindToJob(KafkaAddresses.adoptAddresses(job, request.plan()))
               .describeInputTopic(change.source());
-      if (!input.topicId().equals(job.input().topicId())) {
-        throw HttpException.ofConflict(
-            "input topic '%s' was recreated after job '%s' had started"
-                .formatted(change.source().topic(), job.name()));
+      List<String> names = change.source().listTopics();
+      for (int index = 0; index < names.size(); index++) {
+        if (job.input().isReplaced(index, input.topicId())) {
+          throw HttpException.ofConflict(
+              "input topic '%s' was recreated after job '%s' had started"
+                  .formatted(names.get(index), job.name()));
+        }
       }
       grown = job.withPartitionsOf(input.createLayout());
       startOffsets = input.withLayout(grown.input().createLayout()).startOffsets();

@@ -11,6 +11,7 @@ import dev.braid.core.record.SampleCheck;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The reply to a submission or an update: the job, and what a sample of its input has shown. */
@@ -20,16 +21,21 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
     JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
     SampleCheck check = new SampleCheck(plan);
     topics.sampleInputTopic(plan.source(), job.input(), check::addRecord);
-    return Stream.concat(describeDeletedInput(job).stream(), check.listWarnings().stream())
+    return Stream.concat(
+            IntStream.range(0, plan.source().listTopics().size())
+                .mapToObj(topicIndex -> describeDeletedInput(job, topicIndex))
+                .flatMap(Optional::stream),
+            check.listWarnings().stream())
         .toList();
   }
 
   /** A {@code start_from} other than the earliest offset asks for no deleted record. */
-  private static Optional<String> describeDeletedInput(JobTopology job) {
+  private static Optional<String> describeDeletedInput(JobTopology job, int topicIndex) {
     ViewGroup group = job.getGroup(job.countGroups() - 1);
     LongSummaryStatistics deletedOffsets =
-        group.startOffsets().stream()
-            .mapToLong(JobOffsets::toKafkaOffset)
+        IntStream.range(0, job.countSources())
+            .filter(index -> job.locateSource(index).topicIndex() == topicIndex)
+            .mapToLong(index -> JobOffsets.toKafkaOffset(group.startOffsets().get(index)))
             .filter(offset -> offset > 0)
             .summaryStatistics();
     if (group.source().startMillis() != SourcePlan.EARLIEST || deletedOffsets.getCount() == 0) {
@@ -39,8 +45,8 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
         "Kafka has deleted the first %d offsets of topic '%s', in %d of %d partitions, so the new views do not count those records"
             .formatted(
                 deletedOffsets.getSum(),
-                group.source().topic(),
+                group.source().listTopics().get(topicIndex),
                 deletedOffsets.getCount(),
-                group.startOffsets().size()));
+                job.input().createLayout().countPartitions(topicIndex)));
   }
 }

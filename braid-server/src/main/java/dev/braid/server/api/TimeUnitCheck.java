@@ -26,7 +26,7 @@ final class TimeUnitCheck {
     Optional<String> refusal = check.findRefusal();
     if (refusal.isPresent()) {
       throw HttpException.ofBadRequest(
-          "in the newest records of topic '%s', %s".formatted(source.topic(), refusal.get()));
+          "in the newest records of %s, %s".formatted(source.describeTopics(), refusal.get()));
     }
   }
 }

@@ -140,9 +140,17 @@ class SeveralTopicsIT {
     topics.sendValues("new-views", 2, List.of("{\"seller\":\"hot\"}"));
     sendEvents("new-views", 3);
     sendEvents("orders", 2);
+    writeJob("next", "topic = 'orders;new-views'", "");
+    assertThat(
+            braid
+                .runCommand(
+                    "submit next.sql --from site --accept-loss --resume-from earliest".split(" "))
+                .expectFailure())
+        .contains("topic 'orders' must stay in position 2");
     writeJob("next", "topic = 'new-views;orders'", "");
     String submit = "submit next.sql --from site --accept-loss --resume-from 0=0,1=0,new-views:2=1";
-    braid.runCommand(submit.split(" ")).expectSuccess();
+    assertThat(braid.runCommand(submit.split(" ")).expectSuccess())
+        .contains("the former topic's partition 0, unless topic 'new-views'");
     waitUntilExact("next");
     assertThat(listSources("next"))
         .containsExactly("new-views-0", "orders-0", "orders-1", "new-views-1", "new-views-2");
