@@ -61,3 +61,24 @@ The first version took the sum's word from the stored row's width, which has one
 
 Linux keeps 15 characters of a thread's name, and a node's threads start with its id, so `127.251.7.3-0-t` named two different threads. One `jcmd Thread.print` after the run gives the full
 names without a safepoint during it. The samples stay in the data directory, so that the reports of 1,000 machines remain small.
+
+## 2,000 stubs on four cores
+
+The first version never completed at that size. These were the causes, in single runs on four cores that a CI run shared.
+
+| Cause | Change |
+| --- | --- |
+| Each stub decoded and applied every state change, and sorted all sessions for each. | A loop decodes an update once, and `StateFilter` gives each agent only its part. |
+| The first compiler has no AES intrinsics, and each message woke a loop. | Stubs use both compilers, and work in rounds of 5 ms. With the first change, 2,000 stubs with three coordinators and TLS took 1.4 cores, down from 2.5. |
+| With TLS, the coordinators' polls of all workers timed out and dialed again, until a stub process ran out of heap. | One coordinator and no TLS are the defaults. The stubs then take 0.7 cores. |
+| Encoding the filtered update again made 2,000 agents parse the job's JSON. Their loop was 3.3 s late, leases lapsed, and the few workers with a lease got 997 tasks each. | Agents take decoded messages. The delay fell to 1.1 s. |
+
+In two runs with 40,109 tasks, the coordinator's network thread took 31 to 43% when idle, and up to 76% in a second of the start. The job ran after 18 and 21 s. A status took 0.8 to 11 s. In the better run a lost rack was
+placed after 441 ms. Leases lapsed during both starts. All these phases except the idle one were saturated, so the figures are upper bounds.
+
+## A store and verifiers for 3 million events a second
+
+A proxy that shards keys over separate MinIO servers would have to merge listings, so the servers form one cluster, with erasure sets of two and no parity. In a container, MinIO refuses loopback addresses
+for that, so `ScaleRunIT` has one server. Four servers, two verifiers, two seeders and two replacements passed P1 to P5 on the addresses of a network namespace, at 5,000 events/s.
+
+Each verifier generates the whole input and keeps the keys of its partitions. A seeded key starts with an invertible hash of its row, so a verifier finds a key's update without a table.
