@@ -348,3 +348,8 @@ equal the reads. The scripts below are deleted. They needed a repair that lowers
 | `intact-partial-task-is-reset`, `source-rebuild-resets-intact-partial-task` | `AcceptedLossTest`, in the simulation only |
 | `long-retention-loses-expired-count`, `owner-and-partial-backups-return-expired-window` | `ExpiryScheduleTest`, in the simulation only |
 | `repeated-tombstone-fails-sink`, `earlier-gap-gets-no-tombstones`, `topic-omits-row-after-lowered-row`, `stop-times-out-during-row-comparison`, `cancel-hangs-after-partial-reset`, `restart-rescans-result-topic`, `resend-blocks-exports` | None. The tombstones, resets and repeated comparisons that they tested no longer exist. |
+
+## Merged windows and several topics
+
+- `HttpRoutesIT` expects the three new fields in the list that a batch accepts.
+- The mutation that ignores an unlisted partition names the comparison within one topic. A new mutation restores the comparison with all sources.

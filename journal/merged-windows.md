@@ -38,3 +38,6 @@ client shared the same four cores, on a machine with a load average of 40 to 90 
 
 I expected 0.6 cores for the reads. In the first version's profile, cache misses in the row table were 38% of the samples, and parsing the window out of the key
 four times was 12%. The second version addresses both, and they were not measured apart. Its gain is within the noise of that machine.
+
+A second run of that version, at a load average of about 60, had a p50 of 33, 25 and 34 ms, a p99 of 115, 112 and 78 ms, and 2.3 cores in each period.
+So a window costs about 0.55 µs, which is three times my estimate. That version was not profiled.

@@ -60,7 +60,7 @@ class HttpRoutesIT {
       assertBadRequest(
           nodeClient.post(view + "/batch-get", Map.of("keys", List.of("a"), "min_version", 9)),
           "unknown body field 'min_version'",
-          "accepts keys, timeout_ms");
+          "accepts keys, last, until, merge, timeout_ms");
       assertBadRequest(
           nodeClient.post(view + "/batch-get", new RawValue("{\"keys\":[\"a\"],\"keys\":[]}")),
           "Duplicate field 'keys'");
