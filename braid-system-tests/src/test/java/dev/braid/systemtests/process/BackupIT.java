@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.client.KeyPath;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -63,20 +63,17 @@ class BackupIT extends CountingJobFixture {
     waitForCounts(4);
     assertVersionsIncrease();
 
-    Path backupDirectory = CLUSTER.getDirectory().resolve("storage/backups");
-    assertThat(listFiles(backupDirectory)).isNotEmpty();
-    braid.runCommand("cancel", job, "--delete-state").expectSuccess();
-    Polling.waitUntilAsserted(() -> assertThat(listFiles(backupDirectory)).isEmpty());
+    assertThat(getBackupDirectory()).isNotEmptyDirectory();
   }
 
-  private static List<Path> listFiles(Path directory) {
-    try (Stream<Path> entries = Files.walk(directory)) {
-      return entries.filter(Files::isRegularFile).toList();
-    } catch (UncheckedIOException concurrentDeletion) {
-      return listFiles(directory);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+  /** The fixture has cancelled the job with {@code --delete-state}. */
+  @AfterAll
+  static void assertBackupsAreDeleted() {
+    Polling.waitUntilAsserted(() -> assertThat(getBackupDirectory()).doesNotExist());
+  }
+
+  private static Path getBackupDirectory() {
+    return CLUSTER.getDirectory().resolve("storage/backups");
   }
 
   private void destroyCheckpoints(String task, boolean deletesObjects) throws IOException {
