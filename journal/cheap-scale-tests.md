@@ -82,3 +82,14 @@ A proxy that shards keys over separate MinIO servers would have to merge listing
 for that, so `ScaleRunIT` has one server. Four servers, two verifiers, two seeders and two replacements passed P1 to P5 on the addresses of a network namespace, at 5,000 events/s.
 
 Each verifier generates the whole input and keeps the keys of its partitions. A seeded key starts with an invertible hash of its row, so a verifier finds a key's update without a table.
+
+## The stub cluster with the coordinators' control thread
+
+One run of `stub-cluster --window 10s --warm-up 15s` on four cores of its own, with 2,000 workers and 40,109 tasks. The checkpoint records, which start after a minute, were mostly outside it.
+
+| Phase | Result |
+| --- | --- |
+| `start`, saturated for 7 s | 22.6 s, 6,045 lapsed leases with stubs up to 546 ms late, and no restart. The busiest coordinator thread peaked at 47%. |
+| `idle` | The coordinator's network thread took 26%, and its control thread 11%. A real worker with 24 tasks took 0.039 cores. |
+| `status`, saturated | A status took 0.9 to 1.4 s, and a complete listing 1.0 to 2.2 s. |
+| `rack-loss`, saturated for 1 s | 304 tasks were placed after 189 ms and fenced after 922 ms. 1,501 leases lapsed, with stubs up to 493 ms late. |
