@@ -52,6 +52,19 @@ None of these was measured. They were compared by reasoning and with the two Spi
 - The first backup was due within 10 minutes. A job that starts at the oldest record of a topic with a retention loses that record much sooner, and
   an upgraded job has long lost it. The first backup is now due within a minute.
 
+## A restore and P3
+
+`bin/braid-blackbox scenario backups-restored --rate 500` ran once, on 4 cores, with backups about a minute old. P1 to P5 held. The times on the path include a hold of 4 s.
+
+| Restored task | Longest delay off the path, HTTP and topic | On the path |
+| --- | --- | --- |
+| None | 517 ms, 588 ms | |
+| Source | 228 ms, 248 ms | 4.2 s |
+| Partial task | 249 ms, 294 ms | 4.5 s |
+| Owner | 422 ms, 297 ms | 4.4 s |
+
+That replay is about 30,000 records. A backup of 10 minutes at a high rate, or with large state, has not been measured.
+
 ## What was deleted
 
 `BackupCheck` (246 lines) guessed from epochs, records and trim offsets whether an operator had put a backup back, and followed the replay for gaps that

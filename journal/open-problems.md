@@ -82,6 +82,10 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Backups and skips
 
+- With another timing of checkpoints, which is not in the product, two cases of `LostStateScheduleTest` failed. In `ownerNeedsItsBackupAfterAStoredReset`, a read lacked 16 split events.
+  The cause is unconfirmed. The test stores the reset during the owner's epoch, which no upgrade does, so the backup may precede it. In `deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded`, an owner with an intact checkpoint permitted the skip.
+- If Kafka is trimmed to the group's offset, a worker's warm-up can read below the log's start. It then logs an error that advises a repair of a healthy job, and ends early.
+- Random seeds corrupt a backup's manifest, but not its copies. Only `BackupTest` and `RestoreScheduleTest` do that.
 - A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
 - An owner with a retention that loses its checkpoints before its first backup needs `braid repair`, although nothing has expired.
 
