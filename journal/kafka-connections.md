@@ -18,7 +18,7 @@ Every worker also probed three random brokers twice a second, with two requests 
 
 A longer delay was rejected. A refused connection costs a broker nothing, and the delay adds to every restart of a broker.
 
-With the same limit and pause, the longest stall of a key fell from over 78 s, which was the end of the observation, to 8.3 s, in one run of each. The rules were measured only together, and with the probes below.
+With the same limit and pause, the longest stall of a key fell from over 78 s, which was the end of the observation, to 8.3, 8.6 and 8.3 s, in three alternating runs of each. The rules were measured only together, and with the probes below.
 
 ## Probes
 
