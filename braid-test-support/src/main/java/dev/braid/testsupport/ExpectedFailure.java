@@ -3,7 +3,7 @@ package dev.braid.testsupport;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the assertion of a deterministic test that a known issue of the README makes fail. */
+/** Marks the assertion of a deterministic test that a bug of docs/known-issues.md makes fail. */
 public final class ExpectedFailure {
   private ExpectedFailure() {}
 
@@ -25,7 +25,7 @@ public final class ExpectedFailure {
       Assumptions.abort("EXPECTED FAILURE: " + knownIssue);
     }
     throw new AssertionError(
-        "the known issue '%s' no longer shows: remove it here and from README.md"
+        "the known issue '%s' no longer shows: remove it here and from docs/known-issues.md"
             .formatted(knownIssue));
   }
 }
