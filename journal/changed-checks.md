@@ -293,7 +293,7 @@ With the same inputs, they now demand null and a true lower bound. `JobDefinitio
 
 ## Automatic restores
 
-No second reader has checked these yet.
+A second reader (a model) has checked this section and the others from the horizon on. The [open problems](open-problems.md#weakened-checks) list the changes that are less strict.
 
 | Check | Change |
 | --- | --- |

@@ -1,9 +1,111 @@
 # An audit of the known issues
 
-A developer (a model) compared the [open problems](open-problems.md) and the remainders in [`bugs/`](bugs) with the manual. Seven broken promises had no row of their own in the README,
-and no test. Each now has both. None of the seven was run on separate Braid processes in this audit.
+Release 0.4.1 listed 42 losses and wrong answers. Two reviewers (models) who wrote none of the fixes judged them from the code, the tests and the proofs in [`bugs/`](bugs).
+The second judged 575893d1. Neither ran anything, so "fails on the old behaviour" is a reading of the test, unless a mutation or a former expected failure is named.
 
-The entries below have no row, because the manual states them, or promises nothing about them.
+| Verdict | Count | Numbers, in the order of that release's list |
+| --- | --- | --- |
+| [Fixed](#fixed) | 25 | 2, 3, 5, 7, 8, 11 to 15, 17 to 19, 21, 26, 27, 30, 32 to 34, 36, 38, 40 to 42 |
+| [No possible fix](#no-possible-fix) | 8 | 4, 6, 9, 16, 28, 31, 37, 39 |
+| [No wrong answer](#no-wrong-answer) | 3 | 23 to 25 |
+| [Open](#open) | 6 | 1, 10, 20, 22, 29, 35 |
+
+[Four more](#found-since) were found during this work, and are fixed. An issue counts as open while any of its cases has a fix left to try, however rare that case is.
+A proof must show two histories that no node can tell apart, or data that exists nowhere and that Braid could not have kept.
+
+## Open
+
+Four of these are narrower than in 0.4.1. For 20, only the retention margin has changed, and 29 is unchanged.
+
+| | Issue | What is closed | What remains | Fix left to try |
+| --- | --- | --- | --- | --- |
+| 1 | Rows can cover less after Kafka loses input while the tasks fail too | A running partial task is heard (`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail`, with a mutation). The [proof](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix) for absent or silent evidence holds. | Only the result topic shows the loss. `TruncationScheduleTest.noReadOmitsAKeyThatOnlyTheResultTopicHas` is expected to fail. | Send the scanned keys and versions [to their owner](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone). |
+| 10 | A task restores another task's checkpoint if an earlier release wrote it | Views of release 0.4.0 or later, and every task with a backup (`BackupScheduleTest.taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease`, with a mutation). That test has only a current view. | An older view before its first backup. [Proof 1](#remainders-of-the-backups) covers equal bytes, but `KeyOwnershipCheck` still skips the directly preceding epoch, whose keys can show the mistake. | Check that epoch too, for two more GETs at one upgrade. |
+| 20 | A backup needs earlier records if its source has discarded their hot sets | The retention margin and the group offsets include those records (`RestoreScheduleTest.retentionMarginKeepsTheRecordsOfDiscardedHotSets`, with a mutation). | That test's Kafka obeys the margin, and a real one deletes by time. With the old schedule the task stops, and a new job names a loss (`LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet`). The hot set exists nowhere only because the source has discarded it. | Keep the hot sets at the backups' cursors, which are at most one for each receiver. |
+| 22 | A very old row of an unexpired window is deleted and repeated | The limit of 25 days is gone, and a new sink needs the permission. The case of a stored job without `AlterConfigs` has no fix. | No coordinator runs the job when the extension is due. The [proof](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) shows that no process can act then, but one could have acted earlier. The first review had accepted it. | Keep `retention.ms` unlimited, and trim the topic with `DeleteRecords`. That needs another permission, and a stopped job's topic would not shrink. |
+| 29 | A deletion of all objects of a windowed view can go unnoticed at an upgrade | A deletion after the owner's first start under this release. The [proof](bugs/deletion-at-upgrade-goes-unnoticed.md) holds for a job that has committed no group offset. | Since the second release, a job normally commits its checkpointed offsets, which tell the proof's two histories apart. The expected failure became a test without an expired window. | Stop an owner without a checkpoint if the job's group has an offset above the start. |
+| 35 | A take-over keeps the rows that the previous holder has lowered | A take-over under this release (`StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`, on a topic that 0.4.1 has lowered). | A take-over that an earlier release has completed. Its lowered rows stay after the upgrade. | Compare all rows with the topics once at the upgrade, as a job with a stored gap does. |
+
+## Fixed
+
+The second reviewer confirmed these, and found no precondition that hides the original case. Each test fails on the behaviour of 0.4.1.
+
+| | Issue | Test | Why it failed before, and what remains |
+| --- | --- | --- | --- |
+| 11 | A deletion of a task's objects together with its source's can go unnoticed | `LostStateScheduleTest.deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded` | It demands a refusal where the repair succeeded. It has no mutation of its own, and [depends on the timing of checkpoints](open-problems.md#backups-and-skips). |
+| 12 | Records that a second unclean election restores can count twice | `GapAtUpgradeTest.recordsThatASecondUncleanElectionRestoresAreNotCountedAgain` | Without the check, 6 of its 18 cases count twice, by its author's run. The gap is constructed, not recorded. |
+| 13 | An owner that crashes together with an unreadable partial task loses earlier split events | `LostStateScheduleTest.ownerThatRestartsWithAnUnreadablePartialTaskLosesNoSplitEvent` | It demands exact rows with a backup, and a refusal without one. It has no mutation of its own. |
+| 14 | A source's backup can restore an emit limit whose release no coordinator has recorded | `BackupScheduleTest.versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit` | It was an expected failure, with the same schedule. Proof 2 holds. |
+| 15 | A run that is corrupted shortly before its task loses its disk cache stops that task | `RestoreScheduleTest.ownerSurvivesACorruptSharedRunAndTheLossOfItsDiskCache` | It no longer requests a backup, and has a mutation. Proof 3 holds. |
+| 21 | A rebuild loses the `expired_count` of a task with many live windows | `ExpiryScheduleTest.ownerThatHasTooManyWindowsIsRestoredExactly` | It was an expected failure. An owner that also loses its backup stops. |
+| 26 | `complete_through` stays ahead until the worker's clock is corrected too | `CoordinatorClockTest.correctedCoordinatorLowersTheTimeAfterAllNodesStartedAhead` | It was an expected failure, with the same schedule. The time now lags in more cases. |
+| 30 | `rejected_count` can be wrong after an upgrade of a job with added views | `RejectionLedgerTest.uncertainRecordsLeaveOnlyALowerBound`, `EarlierGroupsTest.recordThatAPendingSwitchDecidesIsUncertain` | A wrong number became null with a true bound. The exact total is [not restored](bugs/added-view-rejections.md#an-unknown-count-is-null), and some totals that were exact are null too. |
+| 34 | A backup that follows a job's last gap does not correct the result topic | `StoredGapIT.sinkStopsIfAnEarlierRestoreHasLeftHigherRowsInItsTopic` | In a store that 0.4.1 has written, the job ran on beside a differing topic. The sink now stops. |
+| 36 | A copy of an earlier release's store seals windows before its take-over | `ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified` | It was an expected failure, with the same schedule. |
+| 40 | A second cluster can take the store of a running earlier release | `TakeoverTest.replacementsOfAnEarlierReleaseWaitForTheFence` | Both clusters published. The second now waits, but [keeps the first from recovering tasks](bugs/second-cluster-displaces-earlier-release.md#the-fence). |
+| 41 | A second cluster can miss the reservation of an empty result topic | `TopicReservationIT.earlierReleaseFindsTheLockAndItsHolder`, `markerYieldsToALockThatAnEarlierReleaseHasCreatedMeanwhile` | The marker alone took no lock. The tests imitate the earlier release. [One case](topic-reservations.md#earlier-releases) is decided by the code of 0.4 alone. |
+
+The first reviewer confirmed these. The second checked that the named tests remain, and that their later changes keep the case.
+
+| | Issue | Test |
+| --- | --- | --- |
+| 2 | An accepted gap hides another loss of input that precedes its repair | `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` |
+| 3 | An accepted gap without leader epochs hides a later loss of input | `GapAtUpgradeTest.storedGapHidesNoLaterLoss`, a new schedule with a stored gap |
+| 5 | A deposed Kafka leader's end offset can be accepted | `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` |
+| 7 | Replaced coordinators that miss the store but not Kafka keep granting leases | `ReplacedCoordinatorTest.replacedMajorityThatIsCutOffFromTheStoreAloneBlocksTheRecovery` |
+| 8 | A worker that was paused during a takeover can get a lease from the replaced coordinators | `ReplacedCoordinatorTest.workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout` |
+| 17 | An accepted gap can omit up to 4,095 records that Kafka still has | `AcceptedLossTest.gapOmitsNoRecordThatKafkaHas` |
+| 18 | A partial task whose replay goes unrecognized can lower hot keys | `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState`. The repair is refused. |
+| 19 | A partial task that Kafka cannot rebuild loses the events of its outage | `AcceptedLossTest.partialTaskThatKafkaCannotRebuildSkipsNoEventOfItsOutage`. The repair is refused. |
+| 27 | A view that is added before a truncation is noticed counts less than older views | `RepairIT.viewIsNotAddedBeforeASourceHasCheckedItsPartition`, a new test |
+| 32 | Nodes that get SIGTERM while their JVMs start exit with 143 | `upgrade/starting-cluster-reports-complete-stop --jvm-start`. A complete stop now exits with 0. No run of the script after the fix is recorded. |
+| 33 | A coordinator's stop reuses the outcome of the last worker's stop | `ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows`. A completed cancellation keeps its own outcome. |
+| 38 | A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
+| 42 | A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
+
+### Remainders of the backups
+
+Each case breaks an [assumption](../docs/promises.md#what-they-assume) about the store or about Kafka's retention.
+
+1. Two jobs of release 0.3.0 have the same SQL, and inputs with the same offsets and keys but other values. Kafka has deleted both inputs. Before the first
+   backup after the upgrade, someone puts one job's checkpoint under the other's prefix. That store equals the intact store of a history in which both jobs had the same input.
+2. The store returns both of a source's prefixes to an earlier state, and the cluster state has no record of the release. All stored bytes then equal those of
+   a source that crashed before it passed the limit.
+3. A run is corrupt in the store and gone from the disk, the task has no intact backup, and Kafka has deleted one of the run's events. That event exists nowhere. The task stops.
+
+## No possible fix
+
+| | Issue | Why the proof holds |
+| --- | --- | --- |
+| 4 | Kafka 4.3 and 4.4.0 can change the outcome of input transactions | Kafka's log holds the wrong outcome, and no other copy exists. New local clusters use 4.2.2. |
+| 6 | Lost rows of expired windows are reported, but not restored | The row exists nowhere, and the input does not determine it. Keeping it would undo the expiry. |
+| 9 | A deleted cluster state can return on MinIO | A returning state is the deleted version's successor. A lost write that no reachable node knows looks like one that was never sent. |
+| 16 | An added partition is missed while only brokers with stale metadata answer | It is fixed with `Describe`. Without it, the known brokers answer alike whether or not the new broker exists. Waiting in both histories would stop `complete_through` of every such stored job. |
+| 28 | A view that an earlier release added under `strict_types` counts too many records | Two job files with different correct results have the same stored plan. |
+| 31 | Milliseconds of early 1970 are read as seconds | Seconds of 2001 and those milliseconds are the same bytes. |
+| 37 | A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
+| 39 | A copy of a job without a sink can commit the original's group offsets | A running original is now detected (`CopiedConsumerGroupIT`). Beside a stopped one, the copy finds the same store, URI and Kafka as a cluster that has moved, which must commit. |
+
+## No wrong answer
+
+| | Issue | Reason |
+| --- | --- | --- |
+| 23 | `APPROX_COUNT_DISTINCT` can fall slightly in a view of an earlier release | The estimate stays within its stated error, no event is lost, and one version has one value. |
+| 24 | `complete_through` lags if all nodes start while most coordinators' clocks are behind | P5 makes `complete_through` a lower bound, and one that lags is true. It is listed as a delay. |
+| 25 | `complete_through` lags if clocks fall behind a second time | The same holds. |
+
+## Found since
+
+| Issue | Test | Note |
+| --- | --- | --- |
+| Kafka can delete input that a backup needs | `RestoreScheduleTest.taskRestoresItsPeriodicBackupAfterKafkaHasDeletedTheFirstRecords`, `completeStopLeavesBackupsThatNeedNoInput` | Both have a mutation. |
+| A checkpoint that becomes readable again can remove a late event | `RestoreScheduleTest.skippedCheckpointThatBecomesReadableRemovesNoPublishedLateEvent` | It has a mutation. |
+| A gap of an earlier release can lower reads once after an upgrade | `GapAtUpgradeTest.taskThatHasPublishedTheEventsOfAnUnsavedGapLowersNoRead`, `ownerThatHasNotSavedAResetLowersNoRead`, `StoredGapIT.tasksWhoseCheckpointsPrecedeAGapServeNoLowerRow` | The task stops, also if it has published nothing of the gap. |
+| A stored view reads a compact date as a time in 1970 | `JobDefinitionTest.storedViewReadsACompactDateUnderEveryUnitFromItsSwitchOn` | Only unit tests cover this switch. Moving the events of earlier rows would lower published versions, and a date without quotes has the bytes of an epoch number. |
+
+## Open problems without a row
+
+These [open problems](open-problems.md) are no [known issues](../docs/known-issues.md), because the manual states them, or promises nothing about them.
 
 | Entry | Reason |
 | --- | --- |
@@ -17,108 +119,4 @@ The entries below have no row, because the manual states them, or promises nothi
 | Rows that earlier input rules misread stay. | An [upgrade](../docs/operations.md#input-rules-after-an-upgrade) corrects no result. |
 | Scans, metadata requests, placement and recoveries are slower than their goals. | The manual promises no such speed. |
 
-Single runs without a known cause, and the growth of open scan pages, are unconfirmed. They have no row, since no test shows them.
-
-Two rows have no test: P3 on 64 or more workers needs many machines, and late reads through a new worker [did not show in a script](bugs/isolation-needs-idle-cpu.md).
-
-## The losses and wrong answers of release 0.4.1
-
-A developer (a model) who wrote none of the fixes judged the 42 issues: 13 are fixed, 8 have no possible fix, 3 are no wrong answer, and 18 are open.
-It read the proofs in [`bugs/`](bugs), the remaining expected failures and some of the changed tests, and ran nothing. A fix without a test counts as open.
-
-### Fixed
-
-| Issue | Test |
-| --- | --- |
-| An accepted gap hides another loss of input that precedes its repair | `TruncationScheduleTest.gapPermitsNoLowerVersionAfterAnotherLossBeforeItsRepair` |
-| An accepted gap without leader epochs hides a later loss of input | `GapAtUpgradeTest.storedGapHidesNoLaterLoss`, a new schedule with a stored gap |
-| A deposed Kafka leader's end offset can be accepted | `MisleadingBrokerTest.newClientRejectsALeaderThatIsIsolatedWithMostBrokers` |
-| Replaced coordinators that miss the store but not Kafka keep granting leases | `ReplacedCoordinatorTest.replacedMajorityThatIsCutOffFromTheStoreAloneBlocksTheRecovery` |
-| A worker that was paused during a takeover can get a lease from the replaced coordinators | `ReplacedCoordinatorTest.workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout` |
-| An accepted gap can omit up to 4,095 records that Kafka still has | `AcceptedLossTest.gapOmitsNoRecordThatKafkaHas` |
-| A partial task whose replay goes unrecognized can lower hot keys | `AcceptedLossTest.ownerKeepsTheEventsOfAPartialTaskWhoseBackupIsRestoredWhileItsSourceHasNoState`. The repair is refused. |
-| A partial task that Kafka cannot rebuild loses the events of its outage | `AcceptedLossTest.partialTaskThatKafkaCannotRebuildSkipsNoEventOfItsOutage`. The repair is refused. |
-| A view that is added before a truncation is noticed counts less than older views | `RepairIT.viewIsNotAddedBeforeASourceHasCheckedItsPartition`, a new test |
-| Nodes that get SIGTERM while their JVMs start exit with 143 | `upgrade/starting-cluster-reports-complete-stop --jvm-start`. A complete stop now exits with 0. The script was not run after the fix. |
-| A coordinator's stop reuses the outcome of the last worker's stop | `ShutdownScheduleTest.delayedNoticeOfAPeerDoesNotCoverALaterResumption` and `shutdownAfterTheWorkersExitChecksATopicWithExpiringWindows`. A completed cancellation keeps its own outcome. |
-| A copy of an earlier release's store seals windows before its take-over | `ClaimScheduleTest.windowIsNotSealedWhileTheClaimOfAnEarlierReleasesTopicIsUnverified`, fixed after the audit |
-| A second cluster can take the store of a running earlier release | `TakeoverTest.replacementsOfAnEarlierReleaseWaitForTheFence`, fixed after the audit |
-| A second cluster can miss the reservation of an empty result topic | `TopicReservationIT.earlierReleaseFindsTheLockAndItsHolder` and `markerYieldsToALockThatAnEarlierReleaseHasCreatedMeanwhile`, fixed after the audit. [One case](topic-reservations.md#earlier-releases) is a fault in the code of release 0.4. |
-| A copy with an earlier id of a result topic does not fence the original's sinks | `ClaimHolderIT.copyWithAnEarlierTopicIdFencesThePreviousHolder` |
-| A cluster that is down for 7 days loses its empty result topics | `TopicReservationIT`, a new test that deletes the marker in place of waiting for an expiry |
-| Records that a second unclean election restores can count twice | `GapAtUpgradeTest.recordsThatASecondUncleanElectionRestoresAreNotCountedAgain`. Its author added this row and the next two after the audit. |
-| A backup that follows a job's last gap does not correct the result topic | `StoredGapIT.sinkStopsIfAnEarlierRestoreHasLeftHigherRowsInItsTopic` |
-| A take-over keeps the rows that the previous holder has lowered | `StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`. An upgrade does not repeat the comparison for a take-over that an earlier release has completed. |
-
-### No possible fix
-
-| Issue | Why the proof holds |
-| --- | --- |
-| Rows can cover less after Kafka loses input while the tasks fail too | Added after the audit. The running partial task that the proof omitted is fixed (`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail`, on a default topic). In [the other cases](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix), a clean election gives all tasks that answer the same responses. One case with evidence is listed as open. |
-| Kafka 4.3 and 4.4.0 can change the outcome of input transactions | Kafka's log holds the wrong outcome, and no other copy exists. New local clusters use 4.2.2. |
-| Lost rows of expired windows are reported, but not restored | The row exists nowhere, and the input does not determine it. |
-| A deleted cluster state can return on MinIO | A returning state is the deleted version's successor. A lost write that no reachable node knows looks like one that was never sent. |
-| An added partition is missed while only brokers with stale metadata answer | It is fixed with `Describe`. Without it, the known brokers answer alike whether or not the new broker exists. |
-| A very old row of an unexpired window is deleted and repeated | The limit of 25 days is gone. In the remaining cases, no process can change `retention.ms`. |
-| A view that an earlier release added under `strict_types` counts too many records | Two job files with different correct results have the same stored plan. |
-| Milliseconds of early 1970 are read as seconds | Seconds of 2001 and those milliseconds are the same bytes. |
-| A copy of a job without a sink can commit the original's group offsets | Added after the audit. A running original is now detected (`CopiedConsumerGroupIT`). Beside a stopped one, the copy finds the same store, URI and Kafka as a cluster that has moved, which must commit. |
-| A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
-
-### No wrong answer
-
-| Issue | Reason |
-| --- | --- |
-| `APPROX_COUNT_DISTINCT` can fall slightly in a view of an earlier release | The estimate stays within its stated error, no event is lost, and one version has one value. |
-| `complete_through` lags if all nodes start while most coordinators' clocks are behind | P5 makes `complete_through` a lower bound, and one that lags is true. The row moves to the other issues. |
-| `complete_through` lags if clocks fall behind a second time | The same holds. |
-
-### Closed later: expiry, clocks, rejections and dates
-
-The author of these fixes wrote this table, so a second reader has yet to confirm it.
-
-| Issue | Outcome |
-| --- | --- |
-| A rebuild loses the `expired_count` of a task with many live windows | Fixed. `ExpiryScheduleTest.ownerThatHasTooManyWindowsIsRestoredExactly` |
-| `complete_through` stays ahead until the worker's clock is corrected too | Fixed. `CoordinatorClockTest.correctedCoordinatorLowersTheTimeAfterAllNodesStartedAhead` |
-| `rejected_count` can be wrong after an upgrade of a job with added views | Fixed: an unknown count is null. `RejectionLedgerTest.uncertainRecordsLeaveOnlyALowerBound`, `EarlierGroupsTest.recordThatAPendingSwitchDecidesIsUncertain` |
-| A stored view reads a compact date as a time in 1970 | Fixed from a stored offset on. `JobDefinitionTest.storedViewReadsACompactDateUnderEveryUnitFromItsSwitchOn`. Earlier rows have no fix, because moving their events would lower published versions. A date without quotes has the same bytes as an epoch number of the stated unit. |
-| A deletion of all objects of a windowed view can go unnoticed at an upgrade | No possible fix. A job whose checkpoints were deleted, and one that was killed before its first checkpoint, leave the same store and topics, since the earlier release recorded neither checkpoints nor expiries elsewhere. Only stopping is right for the first, and only replaying for the second ([proof](bugs/deletion-at-upgrade-goes-unnoticed.md)). |
-
-### Open
-
-| Issue | Reason |
-| --- | --- |
-| A loss of input that only the result topic shows can go unnoticed | Split from "Rows can cover less" after the audit. The topic has the evidence, so [a fix is possible](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone). Its test is expected to fail. |
-| A task restores another task's backup if an earlier release wrote it | Its test is still expected to fail. |
-| A deletion of a task's objects together with its source's can go unnoticed | The repair is now refused, but the test was deleted without a replacement. |
-| An owner that crashes together with an unreadable partial task loses earlier split events | The repair is now refused, but the test was deleted without a replacement. |
-| A source's backup can restore an emit limit whose release no coordinator has recorded | Its test is still expected to fail. |
-| A run that is corrupted shortly before its task loses its disk cache stops that task | It is narrowed. The test passes only because it now requests a backup first. |
-| A backup needs earlier records if its source has discarded their hot sets | The cause is unchanged, and the test was deleted. |
-
-## After the automatic backups
-
-The developer (a model) who finished the [backups](backups.md) wrote this section, and nobody else has confirmed it yet.
-
-| Issue | Outcome | Test |
-| --- | --- | --- |
-| A task restores another task's backup if an earlier release wrote it | Fixed for views of release 0.4.0 or later, and for any task with a backup. See proof 1. | `BackupScheduleTest.taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease` |
-| A deletion of a task's objects together with its source's can go unnoticed | Fixed. The task publishes nothing, and the source's skip is refused. | `LostStateScheduleTest.deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded` |
-| An owner that crashes together with an unreadable partial task loses earlier split events | Fixed. It is exact with a backup, and otherwise withholds the key. | `LostStateScheduleTest.ownerThatRestartsWithAnUnreadablePartialTaskLosesNoSplitEvent` |
-| A source's backup can restore an emit limit whose release no coordinator has recorded | Fixed. See proof 2. | `BackupScheduleTest.versionsDoNotFallAfterABackupHasRestoredAnUnrecordedEmitLimit` |
-| A run that is corrupted shortly before its task loses its disk cache stops that task | Fixed, with and without a backup. See proof 3. | `RestoreScheduleTest.ownerSurvivesACorruptSharedRunAndTheLossOfItsDiskCache` |
-| A backup needs earlier records if its source has discarded their hot sets | The retention margin and the group offsets include those records. See proof 4. | `RestoreScheduleTest.retentionMarginKeepsTheRecordsOfDiscardedHotSets`, `LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet` |
-| Kafka can delete input that a backup needs | Fixed. | `RestoreScheduleTest.taskRestoresItsPeriodicBackupAfterKafkaHasDeletedTheFirstRecords`, `completeStopLeavesBackupsThatNeedNoInput` |
-| A checkpoint that becomes readable again can remove a late event | Fixed. | `RestoreScheduleTest.skippedCheckpointThatBecomesReadableRemovesNoPublishedLateEvent` |
-
-Each remaining case breaks an [assumption](../docs/promises.md#what-they-assume) about the store or about Kafka's retention.
-
-1. Two jobs of release 0.3.0 have the same SQL, and inputs with the same offsets and keys but other values. Kafka has deleted both inputs. Before the first
-   backup after the upgrade, someone puts one job's checkpoint under the other's prefix. That store equals the intact store of a history in which both jobs had the same input.
-2. The store returns both of a source's prefixes to an earlier state, and the cluster state has no record of the release. All stored bytes then equal those of
-   a source that crashed before it passed the limit.
-3. A run is corrupt in the store and gone from the disk, the task has no intact backup, and Kafka has deleted one of the run's events. That event exists nowhere. The task stops.
-4. Kafka deletes the block before a backup's cursor, below the offset that the job has committed, and the source has discarded the hot set that derives from that block.
-   The set then exists nowhere, and it decides which task has counted each event of the next block. The task stops. Keeping all hot sets would let a source's checkpoints
-   grow without a bound, since the set can change in every block. Keeping those at the backups' cursors would make this rarer, and was not built.
+Most single runs without a known cause have no row either, since no test shows them. Nor does the growth of open scan pages.

@@ -1,13 +1,26 @@
 # Open problems
 
-This page lists every known fault and unexplained failure until it is fixed. The README's [known issues](../README.md#known-issues) have the
+This page lists every known fault and unexplained failure until it is fixed. The [known issues](../docs/known-issues.md) have the
 triggers and tests of those that break a promise, and [`bugs/`](bugs) has their causes. [An audit](known-issues-audit.md) says why the others have no row.
+
+## Losses and wrong answers
+
+[Six of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
+
+- A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
+- A [very old row of an unexpired window](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) is deleted and repeated while no coordinator runs its job.
+- A source does not keep the hot sets at its receivers' backups, so a restore can need the block before a cursor.
+- An upgrade does not compare the rows of a [take-over](bugs/take-over-keeps-lowered-rows.md) that an earlier release has completed.
+- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's first start after the
+  upgrade, the deletion of all its view's objects can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs. The group offsets were not tried as evidence.
+- The keys of a [checkpoint without a name](bugs/foreign-backup-accepted.md) are not checked if it has the directly preceding epoch.
 
 ## Decoding
 
 - `braid_sink_lag_millis` is [too low during an initial backlog](bugs/sink-lag-omits-input-delay.md#the-initial-backlog), while `lag_ms` is null.
-- The job's `rejected_count` [stays null](bugs/added-view-rejections.md#an-unknown-count-is-null) once an upgrade has left it unknown, even while Kafka has all the input.
+- The job's `rejected_count` [stays null](bugs/added-view-rejections.md#an-unknown-count-is-null) once an upgrade has left it unknown, even while Kafka has all the input. Some totals that were exact became null too.
 - A stored job keeps the rows that the earlier rules misread, such as windows in 1970. Only a new view reads those records again.
+- Only unit tests cover the switch to compact dates under a stated unit.
 
 ## Input rules and hot keys
 
@@ -75,19 +88,26 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - `complete_through` and expiry lag while most coordinators' clocks are behind, which [no rule can tell from a worker that is ahead](wall-clocks.md#the-confirmed-time-is-deleted).
 - Rare seeds with the smallest frames or segments [exceed the limits on time or memory](bugs/smallest-limits-exceed-simulation-checks.md). Seed 11732 did on f8350104, and passes on e3753349.
 - A planned move [stops an owner while a source is paused](bugs/moved-task-waits-for-paused-source.md), and its successor waits for that source. Seed 2000000667 fails P3 for that reason.
-- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's first start after the
-  upgrade, the deletion of all its objects and all those of its partial tasks can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs.
 - A row of an expired window that Kafka lost before release 0.3.0 is [not reported](bugs/result-loss-precedes-upgrade.md).
-- An owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
+- Until its first backup, an upgraded owner with over 4,096 live window times that span more than twice the retention, or one that had a checkpoint of version 1 or 2, has [no count that a rebuild can restore](bugs/rebuild-loses-expiry.md).
+- Seeds 1000000056 and 2000000043 each missed a bound on delays once. Neither was fixed, and they pass only because their schedules have shifted. The second looked like the delay of an added sink.
+- No test checks the 5 s between the backups of a horizon, although `mutation-hints.txt` still names `r13-every-seal-requests-a-backup`. Only `Convergence` catches `r13-one-confirmed-checkpoint-suffices`.
 
 ## Backups and skips
 
 - With another timing of checkpoints, which is not in the product, two cases of `LostStateScheduleTest` failed. In `ownerNeedsItsBackupAfterAStoredReset`, a read lacked 16 split events.
-  The cause is unconfirmed. The test stores the reset during the owner's epoch, which no upgrade does, so the backup may precede it. In `deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded`, an owner with an intact checkpoint permitted the skip.
+  That branch lacked c69dba7d, which stops an owner whose state precedes a reset. This probably explains the read, but the case was not rerun, and the test has since gained a backup after the reset.
+  In `deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded`, an owner with an intact checkpoint permitted the skip, which is right if that checkpoint was at the head. Neither cause is confirmed.
 - If Kafka is trimmed to the group's offset, a worker's warm-up can read below the log's start. It then logs an error that advises a repair of a healthy job, and ends early.
 - Random seeds corrupt a backup's manifest, but not its copies. Only `BackupTest` and `RestoreScheduleTest` do that.
 - A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
 - An owner with a retention that loses its checkpoints before its first backup needs `braid repair`, although nothing has expired.
+- While requests under `backups/` are refused, recoveries and cancellations wait, also of tasks with intact checkpoints. The job reports `store_stalled`.
+- On a store that throttled 60% of the requests, `expired_count` stayed null for 40 s, so one total was not verified. `braid backup` took over 90 s there, and at 30% with lost replies.
+- A restore has been timed only with small state, at 500 events/s ([backups](backups.md#a-restore-and-p3)).
+- A task whose state precedes a [gap of an earlier release](skips.md#gaps-of-earlier-releases) stops, even if it has published nothing of that gap. No model covers that rule or the comparison after a take-over.
+- `submit --from` names a loss of more than eight tasks as one range. State cannot be imported from another system.
+- The call of `applyResets` in a running owner now serves only tests.
 
 ## SQL
 
@@ -96,7 +116,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.
 - A window with a retention cannot use a [local time](time-zones.md) or the time of an array's element.
 - Two [percentiles](percentiles.md) of one column store two equal blobs.
-- Nexmark's queries have not been listed or timed.
+- Only [three of Nexmark's 24 queries](../docs/sql.md#nexmark) run, and only q17 has been timed.
 
 ## Dashboard
 
@@ -110,7 +130,6 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 - A tight `request_percentage` quota [stalls a job](bugs/request-quota-stops-input.md).
 - `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
-- A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
@@ -118,6 +137,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - A local cluster that Kafka 4.4.0 has formatted keeps that release, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44).
 - A silent active controller of Kafka [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md#the-brokers-forwarding-channel) for the brokers' `controller.socket.timeout.ms`, by default 30 s.
 - Every worker still connects to Kafka once for each job, and [a worker that does not probe Kafka](kafka-connections.md#what-remains) can get a source although it is cut off.
+  The sample of probing workers has run only with 120 simulated workers. Under a connection rate limit, a pause still stalls a job for about 8.5 s.
 - The fetch budget can be exceeded by one Kafka batch for each request in flight, of which a broker has at most twelve.
 - The connector alone reads a backlog of 16 partitions from one local broker [about a third slower](shared-fetches.md) than with a
   connection for each partition.
@@ -207,14 +227,16 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Scale
 
-- A job's start still [lapses leases](coordinator-threads.md#what-went-wrong) in the stub cluster on 4 saturated cores, and a status takes 0.5 to 1.3 s, because it polls all workers.
+- A job's start and a rack's loss still [lapse leases](coordinator-threads.md#what-went-wrong) in the stub cluster on 4 saturated cores, perhaps because the stubs share their loops. A control step of over 1 s stops grants.
+- A status takes 0.5 to 1.4 s with 2,000 workers, because it polls them all.
+- In one run with 272 stub workers, three coordinators and TLS, **548 tasks restarted without a fault**. The cause is unknown, and 2,000 workers have not run with TLS.
+- When leases lapsed during a start, the few workers with a lease [got 997 tasks each](cheap-scale-tests.md#2000-stubs-on-four-cores). That was not checked again after starts were paced.
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
-- Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does.
+- Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
-- The [stub cluster](cheap-scale-tests.md) has run to its end with at most 100 workers. With 2,000 on 4 saturated cores, the submission failed.
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - One busy partition makes all tasks checkpoint together, which exceeds one S3 prefix at 40,000 tasks. A trial with a hashed phase and a budget for the job cut 0.48 checkpoints a second for each task to 0.033.
-  It was not adopted, because two cases of `LostStateScheduleTest` then failed for unknown causes, `ownerNeedsItsBackupAfterAStoredReset` with a wrong read. That may be a bug that only the present timing hides.
+  It was not adopted, because [two cases of `LostStateScheduleTest`](#backups-and-skips) then failed. Its effect on recoveries was not measured.
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security
@@ -223,14 +245,12 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Limits of Kafka and the store
 
-- [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored, and a [very old row of an unexpired window](bugs/future-window-row-deleted.md#what-remains) is deleted and repeated.
+- [Lost rows of expired windows](bugs/result-tail-loses-expired-windows.md) are not restored.
 - A deletion of rows that have just expired is [reported as a loss](bugs/trimmed-expired-rows-count-as-loss.md).
 - No sink can read back a batch that [exceeds its consumer quota](bugs/consumer-quota-stalls-scan.md).
 - On MinIO, a [deleted cluster state can return](bugs/deleted-cluster-state-returns.md).
 
 ## Copies and rebuilt clusters
-
-These cases remain after fixes. Each has a test that is expected to fail.
 
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 
@@ -241,6 +261,20 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
 - `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink. An expected failure shows the other owners' reads.
+- A seed passes if a version falls after a truncation that its restarted source has not noticed (`UnrecordedLosses`). That also excuses cases in which another task or the result topic has evidence, and nothing limits the number of such seeds. One of 1,500 ended so.
+- `FencingChecker` no longer reports a second load of an epoch if the report has stop progress.
+- `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
+- The tests of `rejected_count` after an upgrade demand null where they demanded the total.
+- `DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` replaces an expected failure, and has no expired window.
+- `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue.
+- `LostStateScheduleTest.ownerNeedsItsBackupAfterAStoredReset` gained a backup after the reset, so no case restores a backup from before it.
+- `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands only that the task does not publish, where it had to fail.
+- `OperationsIT`, `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` request backups, so they no longer show that the group offsets and the margin advance by themselves.
+- `upgrade/second-cluster-displaces-earlier-release --other-secret` accepts a second cluster that has overwritten the cluster state, if it runs no task.
+- With `--replace-after`, which `ScaleRunIT` now passes, P4 excuses one move of each task to a replacement.
+- The mutation `r9-markers-of-a-gap-are-lost` was deleted, although its code in `OutstandingMarkers` remains.
+- [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.
+  `restart-rescans-result-topic`, `resend-blocks-exports` and `stop-times-out-during-row-comparison` are among the last, although an upgrade with a gap and a take-over still compare all rows.
 - `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
