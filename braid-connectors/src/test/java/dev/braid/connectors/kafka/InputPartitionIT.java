@@ -139,7 +139,8 @@ class InputPartitionIT extends SingleBrokerTestBase {
 
     fixture.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(3))).all().get();
 
-    assertThat(retryUntilResult(fixture.openPartition(job, 2)::requestOffsets))
+    JobTopology grownJob = job.withPartitionCount(0, 3);
+    assertThat(retryUntilResult(fixture.openPartition(grownJob, 2)::requestOffsets))
         .isEqualTo(new PartitionOffsets(0, 0, 0, 3, 0, Long.MAX_VALUE));
     assertThat(waitForResult(partition::requestOffsets).partitionCount()).isEqualTo(3);
   }
