@@ -132,7 +132,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
-  [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-remains).
+  [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-those-fixes-left).
 - In a stored job without `Describe` on the Kafka cluster, `complete_through` can pass the events of an added partition ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - A local cluster that Kafka 4.4.0 has formatted keeps that release, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44).
 - A silent active controller of Kafka [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md#the-brokers-forwarding-channel) for the brokers' `controller.socket.timeout.ms`, by default 30 s.

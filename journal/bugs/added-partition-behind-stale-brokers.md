@@ -32,7 +32,7 @@ A majority now [replaces the controller only if a silent broker may be one](depo
 
 **What that left.** The partition is still missed if the job lacks `Describe` on the cluster, if the stale brokers are a majority and a silent broker may be a controller, or if its leader is a broker that the stale ones have never
 listed. `complete_through` can also advance for up to 4 s after the brokers have lost the controller.
-The [argument for the deposed leader](deposed-leader-end-offset.md#what-remains) applies to the first two cases. The third would need a confirmation although all known brokers answer, so
+The [argument for the deposed leader](deposed-leader-end-offset.md) applies to the first two cases. The third would need a confirmation although all known brokers answer, so
 every loss of the active controller would cause the same stall. Removing the 4 s would need a request to the controller in every round, and was not tried.
 
 ## A confirmation in every round

@@ -35,3 +35,5 @@ version, so no version falls and each event counts once. In A, `w` returns with 
 
 **Failed attempt.** Every owner in a cluster state before version 4 counted as having checkpoints. A job that had run for 10 s under da05373 then failed after an ordinary
 upgrade, with all four owners asking for a repair. It was undone, because it stops intact jobs.
+
+**Review.** The proof needs a job that has committed no group offset. Most jobs have, so [a fix is left to try](../known-issues-audit.md#open).

@@ -27,3 +27,5 @@ So no fix is possible. Two jobs with the same SQL can have inputs that agree in 
 backup is then a valid state of the other, and once Kafka has deleted that input, nothing that Braid can read tells them apart.
 
 **Since the [automatic backups](../backups.md):** A checkpoint without a name is ignored if its view is from release 0.4.0 or later, or if the task has a backup.
+
+**Review.** The proof does not cover a checkpoint of the directly preceding epoch whose keys belong to another task, so [a fix is left to try](../known-issues-audit.md#open).

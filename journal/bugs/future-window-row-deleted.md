@@ -42,3 +42,5 @@ Doing that from the first check on would change the topic's settings in ordinary
 Kafka still deletes the row if no coordinator runs the job when the extension is due, or if a stored job lacks the permission. Only a change of `retention.ms`
 prevents that, and in both cases no process can make one. Writing the row again in advance would repeat its version. The row still exists in the job's state, so the first
 fix restores it. The promises assume that a result topic retains a key's last row.
+
+A later [review](../known-issues-audit.md#open) rejects this proof for a job that no coordinator runs. An unlimited `retention.ms`, with trimming by `DeleteRecords`, would keep the row, and was not tried.

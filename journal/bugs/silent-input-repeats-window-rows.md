@@ -6,7 +6,7 @@
 the rows of all unexpired windows again, with the same versions and values.
 
 **Cause.** Silence stops expiry, so Kafka deletes current rows, and Braid writes them again. It is the same conflict as with a
-[window in the future](future-window-row-deleted.md#what-remains).
+[window in the future](future-window-row-deleted.md#why-the-rest-has-no-fix).
 
 **Fix.** The coordinators extend the topic's retention, with the cost and the limits that are described there.
 
