@@ -353,3 +353,17 @@ equal the reads. The scripts below are deleted. They needed a repair that lowers
 
 - `HttpRoutesIT` expects the three new fields in the list that a batch accepts.
 - The mutation that ignores an unlisted partition names the comparison within one topic. A new mutation restores the comparison with all sources.
+
+## Checkpoint timing in LostStateScheduleTest
+
+Two cases failed with another checkpoint schedule. Traces of the captured and restored cursors gave both causes.
+
+- `deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded` assumed that the task's only checkpoint precedes the head, offset 40. That held only because
+  the capture followed the first fetch, at offset 30. With the other schedule the owner captured offset 40, so R14 permits the skip. The test now produces
+  the last 16 events after the checkpoint, and keeps all its assertions. `unrecordedCheckpointAtTheHeadPermitsASkipWithoutLoss` demands a repair and exact
+  results for a checkpoint at the head.
+- The wrong read in `ownerNeedsItsBackupAfterAStoredReset` was a bug in the product, which c69dba7d has fixed. The branch lacked that commit.
+  The owner's backup was its first checkpoint, with the cursor 40 and no slots yet. The reset was also at offset 40, and only cursors were compared, so the
+  owner published without the reset task's 16 events. It now compares reset counts too. The guess that the test had built an impossible state was wrong:
+  an earlier release can leave such a checkpoint. That case has since gained a backup after the reset, so `backupAtTheResetOffsetWithoutSlotsIsNeverServed`
+  restores one from before it. With the mutation `r14-owner-serves-slots-from-before-a-reset`, its read lacks the same 16 events.

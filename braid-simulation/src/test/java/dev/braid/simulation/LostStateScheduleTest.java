@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
@@ -42,9 +43,11 @@ class LostStateScheduleTest {
   void deletionWithItsSourceStopsATaskWhoseCheckpointIsUnrecorded(
       TaskKind kind, boolean deletesObjects) {
     TaskId task = selectTask(kind);
-    job.produceKeyEvents(5 * BLOCK_SIZE);
+    job.produceKeyEvents(3 * BLOCK_SIZE);
     job.runUntilCheckpoint(task);
     var puts = job.holdStoreRequests(task, "put", "");
+    // The task publishes these events, and its only checkpoint precedes them.
+    job.produceKeyEvents(2 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
     assertThat(job.faults.listCheckpoints(task)).hasSize(1);
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
@@ -64,6 +67,29 @@ class LostStateScheduleTest {
     assertThat(job.readKey(job.getLoop(job.owner)).row().version())
         .isIn(0L, (long) job.key.getEvents().size());
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PARTIAL", "AGGREGATE"})
+  void unrecordedCheckpointAtTheHeadPermitsASkipWithoutLoss(TaskKind kind) {
+    // One fetch returns all events, so the first checkpoint covers them.
+    job = new ScriptedJob(options -> options.maxFetchOffsetCount = 100);
+    TaskId task = selectTask(kind);
+    job.produceKeyEvents(5 * BLOCK_SIZE);
+    job.runUntilCheckpoint(task);
+    var puts = job.holdStoreRequests(task, "put", "");
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.faults.listCheckpoints(task)).hasSize(1);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+
+    Damage.loseState(job.simulation, SOURCE, /* deletesObjects= */ true);
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
+    job.restartTasks(task);
+    job.simulation.runFor(5 * SECOND);
+    puts.dropItems();
+
+    RepairOutcomes.assertRepaired(job);
+    assertExactResults();
   }
 
   @ParameterizedTest
@@ -179,6 +205,25 @@ class LostStateScheduleTest {
     }
   }
 
+  /** The backup's cursors equal the reset offsets, so only its reset counts reveal the loss. */
+  @Test
+  void backupAtTheResetOffsetWithoutSlotsIsNeverServed() {
+    var rowFrames = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    splitKeyAndCheckpoint();
+    backUpJob();
+    // The partial task has no backup, as in the releases that stored resets.
+    var operator = new BackupOperator(job.simulation);
+    job.simulation.getBucket().deleteObject(operator.getManifestName(job.partials.get(0)));
+    rowFrames.releaseItems();
+    job.readUntilKeyIsCurrent();
+    resetPartialTask();
+
+    replaceCheckpoints(job.owner, Map.of(), /* keepsBackup= */ true);
+
+    assertStopped(job.owner, Diagnosis.Kind.SPLIT_EVENTS_LOST, "rebuilt one of its partial tasks");
+    job.assertKeyStaysUnavailable(SECOND);
+  }
+
   private enum OtherFault {
     NONE,
     OTHER_OWNER_HELD,
@@ -232,10 +277,14 @@ class LostStateScheduleTest {
     assertStoppedBeforeGap(task);
   }
 
-  /** Stores the lossy rebuild of a partial task, as earlier releases did. */
   private void storeReset() {
-    TaskId partial = job.partials.get(0);
     splitKeyAndCheckpoint();
+    resetPartialTask();
+  }
+
+  /** Stores the lossy rebuild of a partial task, as earlier releases did. */
+  private void resetPartialTask() {
+    TaskId partial = job.partials.get(0);
     job.getInputLog().deleteRecordsBefore(1);
     loseState(partial);
     long endOffset = job.getInputLog().getEndOffset();
