@@ -232,8 +232,8 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
-- Placement does not keep sources out of their receivers' racks, so such a rack's loss [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
-- The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
+- One busy partition makes all tasks checkpoint together, which exceeds one S3 prefix at 40,000 tasks. A trial with a hashed phase and a budget for the job cut 0.48 checkpoints a second for each task to 0.033.
+  It is not adopted yet. Its two test failures were [not caused by the schedule](changed-checks.md#checkpoint-timing-in-loststatescheduletest). Its effect on recoveries was not measured.
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security

@@ -28,7 +28,6 @@ public final class TaskContext {
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
   private Cadence cadence;
-  private CheckpointBudget checkpointBudget;
   private JobPlacement placement;
   private JobTopology topology;
   private final long baseSubscriptionId;
@@ -58,7 +57,6 @@ public final class TaskContext {
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
     this.cadence = createCadence(services, placement);
-    this.checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
     this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
 
@@ -88,10 +86,6 @@ public final class TaskContext {
 
   public Cadence getCadence() {
     return cadence;
-  }
-
-  public CheckpointBudget getCheckpointBudget() {
-    return checkpointBudget;
   }
 
   public long getNanos() {
@@ -124,7 +118,6 @@ public final class TaskContext {
     this.placement = placement;
     this.topology = selectTopology(placement, id);
     cadence = createCadence(services, placement);
-    checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
   }
 
   /**
