@@ -52,3 +52,38 @@ Another seed lost records silently. After a `diverged` gap, reading resumes at a
 partition was truncated below that offset and regrew while the source was down, the new records below it were skipped. Such a gap now stores the
 partition's leader epoch at the repair. The first suspect was the replay task, which had sent the frame across the gap. Seeds with
 only truncations and frequent outages of sources reached this case in 2 of 2,000 runs, and ordinary damage seeds in about 1 of 40,000.
+
+## A loss that only the result topic shows
+
+This issue is open. A sink compares only the keys that a replay changes, so it misses a key whose events since the checkpoint were all lost.
+`TruncationScheduleTest` has three schedules in which no other key reveals the loss. All three are expected failures:
+
+- **Absent.** The owner's checkpoint lacks the key (`noReadOmitsTheOnlyKeyWithLostEvents`).
+- **Lower.** It has an earlier version (`noReadReturnsTheCheckpointedRowOfTheOnlyKeyWithLostEvents`).
+- **Survivor.** Another owner keeps running, but has not received the lost records (`ownerWithATrailingCursorHidesNoLossThatTheResultTopicShows`).
+  The source then reports `EXCLUDED`, so a check that depends on `POSSIBLE` never starts.
+
+The costs are calculated, not measured. They assume [30 TB](../docs/sizing.md) in 40,000 owners on 2,000 workers, 250 sink tasks, 3M rows/s of 100 bytes, and checkpoints that are 60 s old.
+A result partition then has 160 owners, and 720,000 records (72 MB) after their checkpoints. `POSSIBLE` needs a restart of a source and all its owners, so the loss of one machine does not cause it.
+
+| Option | Schedules that pass | Cost for a lost machine | Cost for a restart of all nodes after an election |
+| --- | --- | --- | --- |
+| 1. Compare all rows after `POSSIBLE` | Lower | None | Each sink task compares 1.2 billion rows. At the 150,000 rows/s of [one small run](bugs/topic-comparison-blocks-exports.md), that takes 2.2 hours, and reads resume after 10 s. |
+| 2. Compare all rows after each restart of an owner | Not built. It cannot find an absent key either. | Up to 20 sink tasks each scan 120 GB, for hours. The next machine fails long before they finish. | As 1 |
+| 3. After `POSSIBLE`, the owner reads its keys from the topic, from its confirmed position on, and adds them to its snapshot | Absent, Lower | None | Each partition is read 160 times, which is 2.9 TB. No topic gets rows for at least 77 s on 30 brokers with 10 Gbit/s, and reads resume after 10 s. |
+| 4. Like 3, after each restart of an owner | All three | 20 owners read 1.4 GB, and their reads wait for that and for their sinks: up to 10 s if one is down | As 3 |
+| 5. Like 4, but the sink scans once and sends each owner its keys | Not built | Up to 20 sink tasks read 72 MB each, and each owner gets 4,500 keys. Reads wait as in 4. | 18 GB, which the sinks read already |
+| 6. Each transaction stores the input offsets and leader epochs that its rows cover, and the source checks them like a cursor | Not built | No scan, but 2.4 KB in each transaction (12 MB/s), and up to 1 GB/s in row frames unless those carry only changes | One lookup for each sink task |
+
+The commit "Prototype three checks of the result topic for lost input" has options 1, 3 and 4, and the next commit reverts it. In options 3 and 4, an absent key is sent with version 0, which the sink only compares.
+
+None was kept. Options 1 and 3 leave a wrong answer. Option 4 shows that the evidence is usable, so the issue has no proof of impossibility. But it failed four other tests in the eight classes that ran with it, and never ran on Kafka:
+
+- `SinkScheduleTest.sinkThatOutlivesItsOwnerReadsNothingBack` scanned 425 records in place of none, and `RecoveryWorkTest.ownersThatFailWithTheirSinkShareOneScan` 255 in place of 85.
+- `ReplayScheduleTest.receiversRecoverWhileTheSourceIsRebuilt` got no row from a recovered owner.
+- `TruncationScheduleTest.sinkOfAReplacedTopicFindsALowerVersionInItsFirstRecords` timed out, probably because the prototype ignores the generation in job offsets.
+
+Option 6 is the best next step. It adds no scan to a recovery, and also finds lost events that new ones have replaced. It needs new fields in row frames, a durable record in Kafka, and a change to the model.
+
+Two guesses were wrong. Option 1 seemed to be a fix, because `noReadOmitsAKeyThatOnlyTheResultTopicHas` passes with it. That schedule also lowers a second key, and the absent schedule without that key still fails.
+And the first version of option 4 scanned from the checkpoint's scan offsets, and wrote a version twice. Scanning from the confirmed position removed that, presumably because the sink skips the settled ranges before it.

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.simulation.runtime.Interceptor;
+import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.ArrayList;
@@ -432,6 +435,38 @@ class TruncationScheduleTest {
         () -> job.simulation.runFor(10 * SECOND));
   }
 
+  /** Unlike in the previous test, the replay changes no key, so no other row reveals the loss. */
+  @Test
+  void noReadOmitsTheOnlyKeyWithLostEvents() {
+    loseEventsAfterCheckpoint(0, false);
+
+    expectFailure(
+        "A loss of input that only the result topic shows can go unnoticed",
+        "ABSENT with version 0 is neither a row nor unavailable",
+        this::assertReadsWaitForSinkFailure);
+  }
+
+  @Test
+  void noReadReturnsTheCheckpointedRowOfTheOnlyKeyWithLostEvents() {
+    loseEventsAfterCheckpoint(2, false);
+
+    expectFailure(
+        "A loss of input that only the result topic shows can go unnoticed",
+        "OK with version 2 lacks 5 events",
+        this::assertReadsWaitForSinkFailure);
+  }
+
+  /** The other owner has got no frame of the lost records, so the source excludes a truncation. */
+  @Test
+  void ownerWithATrailingCursorHidesNoLossThatTheResultTopicShows() {
+    loseEventsAfterCheckpoint(2, true);
+
+    expectFailure(
+        "A loss of input that only the result topic shows can go unnoticed",
+        "OK with version 2 lacks 5 events",
+        this::assertReadsWaitForSinkFailure);
+  }
+
   @Test
   void newEventDoesNotHideALowerVersion() {
     losePublishedEvents();
@@ -452,6 +487,46 @@ class TruncationScheduleTest {
 
     assertSinkStaysStopped();
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
+  }
+
+  /** Loses 5 published events of {@code job.key}, which are all that follow the checkpoints. */
+  private void loseEventsAfterCheckpoint(int checkpointedEventCount, boolean hasSurvivingOwner) {
+    job = new ScriptedJob();
+    job.produceKeyEvents(checkpointedEventCount);
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(5 * SECOND);
+    TaskId otherOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+    List<TaskId> failedTasks =
+        job.simulation.getTopology().listTasks().stream()
+            .filter(task -> !(hasSurvivingOwner && task.equals(otherOwner)))
+            .toList();
+    var puts = failedTasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    var frames = holdDeltaFrames(job.getMachine(otherOwner));
+    job.produceKeyEvents(5);
+    job.simulation.runUntil(
+        "the topic has the events",
+        () -> getLastResultVersion(job.key) == checkpointedEventCount + 5);
+    failedTasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
+    job.simulation.runFor(SECOND);
+    puts.forEach(held -> held.dropItems());
+    frames.dropItems();
+    Damage.truncatePartition(job.simulation, 0, checkpointedEventCount + 20);
+  }
+
+  private void assertReadsWaitForSinkFailure() {
+    job.assertKeyStaysUnavailable(15 * SECOND);
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
+  }
+
+  private Interceptor<SimulatedNetwork.Message>.Hold holdDeltaFrames(String receiverMachine) {
+    return job.simulation
+        .getNetwork()
+        .getInterceptor()
+        .holdItems(
+            packet ->
+                packet.isTo(receiverMachine)
+                    && ScriptedJob.containsMessage(
+                        packet, header -> header.type() == MessageType.DELTA_FRAME));
   }
 
   private void repairOnce(TaskId failedTask) {
