@@ -48,12 +48,17 @@ final class LostInputBarrier {
   }
 
   boolean isWaitingForSinks() {
-    return !isComparisonOver && deltas.hasRecoveredAfterLeaderChange();
+    return !isComparisonOver && isLossPossible();
   }
 
   boolean permitsReads() {
-    boolean mayLackEvents = hasStartedAfterLoss || deltas.hasRecoveredAfterLeaderChange();
+    boolean mayLackEvents = hasStartedAfterLoss || isLossPossible();
     return !mayLackEvents || !(isWaitingForSinks() || hasSinkFoundLoss());
+  }
+
+  private boolean isLossPossible() {
+    return deltas.hasRecoveredAfterLeaderChange()
+        || (AggregateTask.CHECK.equals("scan-always") && !context.isFirstEpoch());
   }
 
   private boolean hasSinkFoundLoss() {
