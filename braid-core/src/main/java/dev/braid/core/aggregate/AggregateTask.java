@@ -40,11 +40,6 @@ import org.jspecify.annotations.Nullable;
  * once it has passed its barrier (R7), answers reads and feeds the sinks.
  */
 public final class AggregateTask implements Task, Checkpointer.Subject, WindowExpiry.Owner {
-  /** Selects a prototype of journal/input-truncation.md: all-rows, scan or scan-always. */
-  static final String CHECK = System.getProperty("braid.lostInputCheck", "none");
-
-  private boolean hasRequestedCheck;
-
   private final TaskContext context;
 
   private final Slots slots;
@@ -192,16 +187,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
     // This follows the steps above, because their markers and backups open edges.
     deadline = Math.min(deadline, partialInput.stepEdges(nowNanos));
-    if (!hasRequestedCheck && isPublishing()) {
-      hasRequestedCheck = true;
-      boolean isLossPossible = deltas.hasRecoveredAfterLeaderChange();
-      if (CHECK.equals("all-rows") && isLossPossible) {
-        Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
-      } else if ((CHECK.equals("scan") && isLossPossible)
-          || (CHECK.equals("scan-always") && !context.isFirstEpoch())) {
-        Arrays.stream(outputs).forEach(SinkOutput::requireWrittenKeys);
-      }
-    }
     for (int index = 0; index < outputs.length; index++) {
       SinkOutput output = outputs[index];
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {
@@ -393,11 +378,6 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.handleConfirmation();
     }
-  }
-
-  @Override
-  public void close() {
-    Arrays.stream(outputs).forEach(SinkOutput::close);
   }
 
   private boolean isDeliveringRows() {

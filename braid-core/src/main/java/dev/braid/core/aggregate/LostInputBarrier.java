@@ -48,17 +48,12 @@ final class LostInputBarrier {
   }
 
   boolean isWaitingForSinks() {
-    return !isComparisonOver && isLossPossible();
+    return !isComparisonOver && deltas.hasRecoveredAfterLeaderChange();
   }
 
   boolean permitsReads() {
-    boolean mayLackEvents = hasStartedAfterLoss || isLossPossible();
+    boolean mayLackEvents = hasStartedAfterLoss || deltas.hasRecoveredAfterLeaderChange();
     return !mayLackEvents || !(isWaitingForSinks() || hasSinkFoundLoss());
-  }
-
-  private boolean isLossPossible() {
-    return deltas.hasRecoveredAfterLeaderChange()
-        || (AggregateTask.CHECK.equals("scan-always") && !context.isFirstEpoch());
   }
 
   private boolean hasSinkFoundLoss() {

@@ -228,7 +228,7 @@ final class OwnedRows implements PageServer.Rows {
     table.readBlobs(row, blobBuffer);
     computeResult(keyBuffer.getArray(), keyBuffer.size(), rowBuffer, blobBuffer);
     // A row may consist of an earlier job's slots alone.
-    if (rowBuffer[RowLayout.VERSION] > 0 || AggregateTask.CHECK.startsWith("scan")) {
+    if (rowBuffer[RowLayout.VERSION] > 0) {
       EntryCodec.writeEntry(
           entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
     }

@@ -104,9 +104,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** The number of rows from which an edge may spill, as of the last step. */
   private int spillRowCount = MIN_ROW_LIMIT;
 
-  private final BitSet unscannedEdges = new BitSet(0);
-  private final java.util.Map<Integer, WrittenKeyScan> scansByEdge = new java.util.TreeMap<>();
-
   private long nextLocalWriteNanos;
   private boolean hasWithheldKeys;
   private boolean isCheckRequired;
@@ -229,39 +226,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
-  /** Adds each key that follows the confirmed offsets to the snapshot, before its first frame. */
-  void requireWrittenKeys() {
-    unscannedEdges.set(0, sender.getEdgeCount());
-  }
-
-  void close() {
-    scansByEdge.values().forEach(WrittenKeyScan::close);
-  }
-
-  private void advanceScans() {
-    for (int edge : unscannedEdges.stream().toArray()) {
-      long[] endOffsets = sender.getReportedOffsets(edge);
-      if (endOffsets != null && !scansByEdge.containsKey(edge)) {
-        scansByEdge.put(
-            edge,
-            new WrittenKeyScan(
-                context,
-                sender.getReceiver(edge),
-                rows.getConfirmedPosition(edge).isNone()
-                    ? rows.getConfirmedOffsets(edge)
-                    : rows.getConfirmedPosition(edge).offsets(),
-                endOffsets,
-                key -> addChangedRow(table.acquireRow(key, 0, key.length), key, 0, key.length)));
-      }
-      WrittenKeyScan scan = scansByEdge.get(edge);
-      if (scan != null && scan.advanceScan()) {
-        scansByEdge.remove(edge);
-        unscannedEdges.clear(edge);
-      }
-      sender.setEdgeHeld(edge, unscannedEdges.get(edge));
-    }
-  }
-
   void announceSnapshots() {
     sender.announceSnapshots();
   }
@@ -270,9 +234,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
   long step(long nowNanos, boolean isPublishing, boolean isCurrent) {
     if (isCurrent) {
       sender.markCurrent();
-    }
-    if (isPublishing && !unscannedEdges.isEmpty()) {
-      advanceScans();
     }
     for (byte[] key : rejectedRows.pollRetries(nowNanos)) {
       rows.addRow(findEdge(key, 0, key.length), table.acquireRow(key, 0, key.length));

@@ -76,11 +76,6 @@ public final class RowSender {
   /** The edges whose last frame is such a frame. */
   private final BitSet edgesWithSentCheck = new BitSet(0);
 
-  /** The edges that send no frame, and the result offsets in each edge's latest status. */
-  private final BitSet heldEdges = new BitSet(0);
-
-  private final long[] @Nullable [] reportedOffsets;
-
   private boolean hasLongCommitInterval;
   private boolean isSnapshotUrgent;
   private int maxFrameBytes;
@@ -101,7 +96,6 @@ public final class RowSender {
     this.sentSequences = new long[receivers.size()];
     this.snapshotRowCounts = new int[receivers.size()];
     this.subscriptionOffsets = new long[receivers.size()][];
-    this.reportedOffsets = new long[receivers.size()][];
     this.roundRowCounts = new int[receivers.size()];
     this.readyNanos = new long[receivers.size()];
     this.maxFrameBytes = context.getSettings().maxFrameBytes();
@@ -121,14 +115,6 @@ public final class RowSender {
   /** While reads wait for the snapshots, no frame of those waits for a long commit interval. */
   public void setSnapshotUrgent(boolean isSnapshotUrgent) {
     this.isSnapshotUrgent = isSnapshotUrgent;
-  }
-
-  public void setEdgeHeld(int edge, boolean isHeld) {
-    heldEdges.set(edge, isHeld);
-  }
-
-  public long @Nullable [] getReportedOffsets(int edge) {
-    return reportedOffsets[edge];
   }
 
   public UnconfirmedRows getRows() {
@@ -211,7 +197,6 @@ public final class RowSender {
       table.handleSubscription(edge, status.coveredStamp());
     }
     if (match != Subscribers.Match.STALE) {
-      reportedOffsets[edge] = status.resultPosition().offsets();
       edgesWithLaggingReceiver.set(edge, status.isLagging());
       table.handleHorizon(edge, status.horizonMillis());
     }
@@ -308,7 +293,7 @@ public final class RowSender {
     boolean hasPolled = false;
     boolean isWaitingForLoad = false;
     for (int edge = 0; edge < receivers.size(); edge++) {
-      if (!subscribers.isSubscribed(edge) || heldEdges.get(edge)) {
+      if (!subscribers.isSubscribed(edge)) {
         continue;
       }
       boolean isAwaiting = edgesAwaitingConfirmation.get(edge);

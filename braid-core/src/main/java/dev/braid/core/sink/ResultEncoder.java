@@ -75,10 +75,6 @@ final class ResultEncoder {
           () -> batch.getSizeBytes() - startBytes >= maxBytesPerFrame,
           (key, offset, length, row, blobs) -> {
             VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
-            if (row[RowLayout.VERSION] == 0) {
-              hasLowerVersion[0] |= written != null && written.version() > 0;
-              return;
-            }
             json.clear();
             json.writeByte('{');
             formatter.writeFields(key, offset, length, row, blobs, json);
