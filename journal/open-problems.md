@@ -233,7 +233,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - One busy partition makes all tasks checkpoint together, which exceeds one S3 prefix at 40,000 tasks. A trial with a hashed phase and a budget for the job cut 0.48 checkpoints a second for each task to 0.033.
-  It is not adopted yet. Its two test failures were [not caused by the schedule](changed-checks.md#checkpoint-timing-in-loststatescheduletest). Its effect on recoveries was not measured.
+  The commit "Spread checkpoints by a hashed phase, under a budget for the job" has it, and the next commit reverts it. Its two test failures were [not caused by the schedule](changed-checks.md#checkpoint-timing-in-loststatescheduletest). Its effect on recoveries was not measured.
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security
