@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.ExitRequest;
@@ -74,7 +75,7 @@ public final class Coordinator {
   private final TakeoverCheck takeover;
   private final Membership membership;
   private final StateCopier stateCopier;
-  private final GrantLog grants = new GrantLog();
+  private final GrantLog grants;
   private final LeaseGranter granter;
   private final FailureDetector detector;
   private final PeerTracker peers;
@@ -98,6 +99,7 @@ public final class Coordinator {
   /**
    * Creates a coordinator, which starts with its first step.
    *
+   * @param grantSection guards what the thread of {@link #receiveMessage} shares with this one
    * @param onFatalError gets the reason why this process must exit; it does nothing afterwards
    */
   public Coordinator(
@@ -107,11 +109,13 @@ public final class Coordinator {
       NodeInfo node,
       List<String> coordinatorAddresses,
       ProcessIdentity identity,
+      CriticalSection grantSection,
       Consumer<String> onFatalError) {
     JobDefinition.initializeCodec();
     this.environment = environment;
     this.onFatalError = onFatalError;
     clock = environment.clock();
+    grants = new GrantLog(grantSection);
     ControlSettings settings = environment.settings();
     messenger = new Messenger(environment.transport(), node.address());
     pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
@@ -141,7 +145,8 @@ public final class Coordinator {
             peers,
             takeover,
             this::haltProcess);
-    granter = new LeaseGranter(environment, coordinatorSettings, node.address(), grants);
+    granter =
+        new LeaseGranter(environment, coordinatorSettings, node.address(), grants, grantSection);
     detector = new FailureDetector(clock, settings);
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.WorkerSession;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
  * thread-safe.
  */
 final class GrantLog {
+  private final CriticalSection section;
   private final Map<Integer, Long> lastGrantNanos = new HashMap<>();
 
   /** By session, a time after which no earlier process of this slot extends its lease. */
@@ -20,33 +22,42 @@ final class GrantLog {
 
   private List<WorkerSession> revokedSessions = List.of();
 
-  synchronized void handleState(ClusterState state) {
-    lastGrantNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
-    informedNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
-    revokedSessions = state.getSessions().stream().filter(WorkerSession::isRevoked).toList();
+  GrantLog(CriticalSection section) {
+    this.section = section;
   }
 
-  synchronized void recordGrant(int sessionId, long now) {
-    lastGrantNanos.put(sessionId, now);
+  void handleState(ClusterState state) {
+    section.runExclusively(
+        () -> {
+          lastGrantNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+          informedNanos.keySet().removeIf(sessionId -> state.findSession(sessionId) == null);
+          revokedSessions = state.getSessions().stream().filter(WorkerSession::isRevoked).toList();
+        });
+  }
+
+  void recordGrant(int sessionId, long now) {
+    section.runExclusively(() -> lastGrantNanos.put(sessionId, now));
   }
 
   /** Records that a worker knows this process's generation, so it counts no earlier one. */
-  synchronized void recordInformedSession(int sessionId, long now) {
-    informedNanos.putIfAbsent(sessionId, now);
+  void recordInformedSession(int sessionId, long now) {
+    section.runExclusively(() -> informedNanos.putIfAbsent(sessionId, now));
   }
 
-  synchronized boolean isInformed(int sessionId) {
-    return informedNanos.containsKey(sessionId);
+  boolean isInformed(int sessionId) {
+    return section.computeExclusively(() -> informedNanos.containsKey(sessionId));
   }
 
   /**
    * Records the sessions that were stored after this process's registration. A predecessor cannot
    * learn of them without learning that it was replaced.
    */
-  synchronized void recordNewSessions(ClusterState previous, ClusterState current, long now) {
-    IntStream.rangeClosed(
-            previous.getHeader().lastSessionId() + 1, current.getHeader().lastSessionId())
-        .forEach(sessionId -> recordInformedSession(sessionId, now));
+  void recordNewSessions(ClusterState previous, ClusterState current, long now) {
+    section.runExclusively(
+        () ->
+            IntStream.rangeClosed(
+                    previous.getHeader().lastSessionId() + 1, current.getHeader().lastSessionId())
+                .forEach(sessionId -> recordInformedSession(sessionId, now)));
   }
 
   /**
@@ -54,20 +65,24 @@ final class GrantLog {
    *
    * @param admissionNanos the last moment at which a predecessor may have granted
    */
-  synchronized List<Integer> listConfirmedSessions(long admissionNanos, long now) {
-    return revokedSessions.stream()
-        .filter(session -> computeExpiryNanos(session, admissionNanos) <= now)
-        .map(WorkerSession::id)
-        .toList();
+  List<Integer> listConfirmedSessions(long admissionNanos, long now) {
+    return section.computeExclusively(
+        () ->
+            revokedSessions.stream()
+                .filter(session -> computeExpiryNanos(session, admissionNanos) <= now)
+                .map(WorkerSession::id)
+                .toList());
   }
 
   /** Returns the next time at which {@link #listConfirmedSessions} gains a session. */
-  synchronized long findNextExpiryNanos(long admissionNanos, long now) {
-    return revokedSessions.stream()
-        .mapToLong(session -> computeExpiryNanos(session, admissionNanos))
-        .filter(expiryNanos -> expiryNanos > now)
-        .min()
-        .orElse(Clock.NEVER);
+  long findNextExpiryNanos(long admissionNanos, long now) {
+    return section.computeExclusively(
+        () ->
+            revokedSessions.stream()
+                .mapToLong(session -> computeExpiryNanos(session, admissionNanos))
+                .filter(expiryNanos -> expiryNanos > now)
+                .min()
+                .orElse(Clock.NEVER));
   }
 
   private long computeExpiryNanos(WorkerSession session, long slotAdmissionNanos) {

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage.Grant;
 import dev.braid.core.control.ControlMessage.Heartbeat;
@@ -38,6 +39,7 @@ final class LeaseGranter {
       boolean hasReadStore,
       long storeDeadlineNanos) {}
 
+  private final CriticalSection section;
   private final Clock clock;
   private final ControlSettings settings;
   private final Messenger messenger;
@@ -55,7 +57,9 @@ final class LeaseGranter {
       ControlEnvironment environment,
       CoordinatorSettings coordinatorSettings,
       String ownAddress,
-      GrantLog grants) {
+      GrantLog grants,
+      CriticalSection section) {
+    this.section = section;
     this.grants = grants;
     clock = environment.clock();
     settings = environment.settings();
@@ -64,25 +68,32 @@ final class LeaseGranter {
   }
 
   /** Once it has returned, the grant log has every grant of the sessions that are not active. */
-  synchronized void handleState(ClusterState newState, @Nullable Permit newPermit) {
-    state = newState;
-    permit = newPermit;
-    messenger.setClusterId(state.getClusterId());
-    restoreBudget.handleState(state);
-    lossSequences.keySet().removeIf(sessionId -> !newState.isSessionActive(sessionId));
+  void handleState(ClusterState newState, @Nullable Permit newPermit) {
+    section.runExclusively(
+        () -> {
+          state = newState;
+          permit = newPermit;
+          messenger.setClusterId(state.getClusterId());
+          restoreBudget.handleState(state);
+          lossSequences.keySet().removeIf(sessionId -> !newState.isSessionActive(sessionId));
+        });
   }
 
-  synchronized void setPermit(@Nullable Permit newPermit) {
-    permit = newPermit;
+  void setPermit(@Nullable Permit newPermit) {
+    section.runExclusively(() -> permit = newPermit);
   }
 
   /** Makes the session's next grant ask for the task reports after {@code receivedSequence}. */
-  synchronized void recordReportLoss(int sessionId, long receivedSequence) {
-    lossSequences.put(sessionId, receivedSequence);
+  void recordReportLoss(int sessionId, long receivedSequence) {
+    section.runExclusively(() -> lossSequences.put(sessionId, receivedSequence));
   }
 
   /** Sends a grant for the heartbeat in {@code envelope} if it may, and returns whether it has. */
-  synchronized boolean tryGrantLease(Envelope envelope) {
+  boolean tryGrantLease(Envelope envelope) {
+    return section.computeExclusively(() -> grantIfPermitted(envelope));
+  }
+
+  private boolean grantIfPermitted(Envelope envelope) {
     Heartbeat heartbeat = (Heartbeat) envelope.message();
     int sessionId = heartbeat.session();
     Permit current = permit;

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
 import java.util.List;
@@ -25,6 +26,7 @@ final class TestCoordinator extends TestProcess {
             node,
             coordinatorAddresses,
             identity,
+            CriticalSection.SINGLE_THREADED,
             message -> {
               fatalError = message;
               isAlive = false;

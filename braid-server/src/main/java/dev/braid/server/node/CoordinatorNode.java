@@ -71,6 +71,7 @@ public final class CoordinatorNode {
             new ProcessIdentity(
                 CoordinatorIdentity.createToken(runtime.nodeAcceptor.getBoundAddress()),
                 runtime.directoryLock.loadDirectoryId()),
+            new MonitorSection(),
             FatalErrors::haltWithMessage);
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.simulation.cluster;
 
+import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.origin.ConnectorInspection;
@@ -29,6 +30,7 @@ public final class CoordinatorProcess {
             node,
             cluster.listCoordinatorMachines(),
             identity,
+            CriticalSection.SINGLE_THREADED,
             message -> cluster.handleCoordinatorExit(process, message));
     coordinator.setInputInspector(
         (job, queries, callback) ->
