@@ -38,3 +38,9 @@ The cluster state used to change only with placements and operations. It now als
 twice a second, or every 2 s with 40,000 tasks. Expiry waits while no coordinator can write. Such a source waits for 3 s, and then
 [stores flags](bugs/coordinator-loss-stops-backlog.md). Records [yield to a peer's write](bugs/records-starve-slow-coordinator.md). More writes also make it more likely
 that a coordinator goes silent during one. The effect on throughput was not measured.
+
+## Copies of the unconfirmed keys
+
+The typed records first cost memory. An owner with 9 MB of unconfirmed keys packed them into one growing array (16 MB), copied them into a writer that fitted exactly (9 MB),
+and doubled that for the next field (18 MB more). That ended a worker of 192 MiB in one of three runs of `SinkBacklogIT`. `KeyList` now has chunks of 64 KiB and reserves spare
+capacity, so the peak is 28 MB by calculation, in place of 43 MB.

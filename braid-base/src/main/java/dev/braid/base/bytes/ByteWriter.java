@@ -164,7 +164,8 @@ public final class ByteWriter {
     return position;
   }
 
-  private void ensureRemaining(int byteCount) {
+  /** Grows the array, if needed, so that {@code byteCount} more bytes fit. */
+  public void ensureRemaining(int byteCount) {
     if (bytes.length - size < byteCount) {
       int doubled = (int) Math.min(MAX_ARRAY_BYTES, 2L * bytes.length);
       bytes = Arrays.copyOf(bytes, Math.max(doubled, Math.addExact(size, byteCount)));
