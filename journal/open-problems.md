@@ -5,12 +5,11 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Losses and wrong answers
 
-[Four of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
+[Three of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
 
 - A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
 - A [very old row of an unexpired window](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) is deleted and repeated while no coordinator runs its job.
 - A source does not keep the hot sets at its receivers' backups, so a restore can need the block before a cursor.
-- An upgrade does not compare the rows of a [take-over](bugs/take-over-keeps-lowered-rows.md) that an earlier release has completed.
 
 ## Decoding
 

@@ -233,9 +233,10 @@ final class ScriptedJob {
 
   /** The views that the update adds start at {@code startOffsets}. */
   BooleanSupplier addSink(List<Long> startOffsets) {
+    List<ViewPlan> views = new ArrayList<>(simulation.getPlan().views());
+    views.set(0, simulation.getTopology().plan().views().get(0));
     JobSubmission whole =
-        simulation.createSubmission(
-            new JobPlan(simulation.getPlan().source(), simulation.getPlan().views(), sinkPlans));
+        simulation.createSubmission(new JobPlan(simulation.getPlan().source(), views, sinkPlans));
     JobUpdate update =
         new JobUpdate(
             simulation.getTopology(),
