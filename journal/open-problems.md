@@ -259,12 +259,11 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
 - The tests of `rejected_count` after an upgrade demand null where they demanded the total.
 - `DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` replaces an expected failure, and has no expired window.
-- `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue.
+- `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue. Continuing [could lower a read](skips.md#gaps-of-earlier-releases).
 - `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands only that the task does not publish, where it had to fail.
 - `OperationsIT`, `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` request backups, so they no longer show that the group offsets and the margin advance by themselves.
 - `upgrade/second-cluster-displaces-earlier-release --other-secret` accepts a second cluster that has overwritten the cluster state, if it runs no task.
 - With `--replace-after`, which `ScaleRunIT` now passes, P4 excuses one move of each task to a replacement.
-- The mutation `r9-markers-of-a-gap-are-lost` was deleted, although its code in `OutstandingMarkers` remains.
 - [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.
   `restart-rescans-result-topic`, `resend-blocks-exports` and `stop-times-out-during-row-comparison` are among the last, although an upgrade with a gap and a take-over still compare all rows.
 - `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
