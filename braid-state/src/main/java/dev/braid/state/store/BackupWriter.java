@@ -65,7 +65,7 @@ final class BackupWriter implements TaskBackup {
   private long verificationSequence = NO_REQUEST;
 
   private long capturedSequence;
-  private @Nullable CheckpointId copiedId;
+  private boolean isCopying;
   private long retryNanos = Long.MIN_VALUE;
   private long scrubIndex;
 
@@ -125,12 +125,7 @@ final class BackupWriter implements TaskBackup {
 
   @Override
   public boolean isCopying() {
-    return copiedId != null && context.findFailingBackupRequest().isEmpty();
-  }
-
-  @Override
-  public Optional<CheckpointId> findCopiedCheckpoint() {
-    return Optional.ofNullable(copiedId);
+    return isCopying && context.findFailingBackupRequest().isEmpty();
   }
 
   @Override
@@ -173,7 +168,7 @@ final class BackupWriter implements TaskBackup {
 
   /** Starts a refresh if one is due, and returns the time of the next call. */
   long step(long nowNanos) {
-    if (copiedId != null) {
+    if (isCopying) {
       return Clock.NEVER;
     }
     if (nowNanos < retryNanos) {
@@ -217,7 +212,7 @@ final class BackupWriter implements TaskBackup {
     }
 
     void start() {
-      copiedId = source.id();
+      isCopying = true;
       collector.pinObjects(source.collectObjects());
       register.verifyManifest(() -> context.listObjects(prefix, this::copyObjects));
     }
@@ -317,7 +312,7 @@ final class BackupWriter implements TaskBackup {
     }
 
     private void finish() {
-      copiedId = null;
+      isCopying = false;
       collector.pinObjects(Set.of());
     }
   }
