@@ -241,6 +241,7 @@ final class StubTasks implements LocalTasks {
                 DeltaStatus.NO_BACKUP,
                 /* isRecovering= */ false,
                 /* mayBeTruncated= */ false,
+                /* isCheckingVersions= */ false,
                 /* isRestoring= */ false));
       }
     }
