@@ -241,7 +241,6 @@ final class StubTasks implements LocalTasks {
                 DeltaStatus.NO_BACKUP,
                 /* isRecovering= */ false,
                 /* mayBeTruncated= */ false,
-                /* isCheckingVersions= */ false,
                 /* isRestoring= */ false));
       }
     }

@@ -189,10 +189,6 @@ final class SinkOutput implements UnconfirmedRows.Table {
     sender.setSnapshotUrgent(isSnapshotUrgent);
   }
 
-  void requireVersionChecks() {
-    sender.requireVersionChecks();
-  }
-
   void setCompleteThrough(long completeThroughMillis) {
     progress.setCompleteThrough(completeThroughMillis);
   }

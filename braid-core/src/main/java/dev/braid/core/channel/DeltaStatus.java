@@ -13,10 +13,8 @@ import dev.braid.base.bytes.ByteWriter;
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
  * @param backupCursor the cursor in the receiver's backup, or {@link #NO_BACKUP} (R15)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
- * @param mayBeTruncated whether no source has reported to the receiver since that head that the
- *     cursors exclude a truncation
- * @param isCheckingVersions whether a sink has yet to confirm the receiver's snapshot that began
- *     with {@link RowFrame#needsVersionCheck}
+ * @param mayBeTruncated whether no source has reported {@link TruncationStatus#EXCLUDED} to the
+ *     receiver since that head
  * @param isRestoring whether the receiver replays from its backup, and so yields to recoveries
  */
 public record DeltaStatus(
@@ -28,42 +26,33 @@ public record DeltaStatus(
     long backupCursor,
     boolean isRecovering,
     boolean mayBeTruncated,
-    boolean isCheckingVersions,
     boolean isRestoring)
     implements Payload {
   public static final long NO_BACKUP = -1;
 
-  private static final int MAY_BE_TRUNCATED_FLAG = 1;
-  private static final int CHECKING_VERSIONS_FLAG = 2;
-
   public static DeltaStatus readFrom(ByteReader reader) {
-    Subscription subscription = Subscription.readFrom(reader);
-    int flags = reader.readByte();
     return new DeltaStatus(
-        subscription,
+        Subscription.readFrom(reader),
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
         (int) reader.readVarLong(),
         reader.readVarLong(),
         reader.readSignedVarLong(),
         reader.readBoolean(),
-        (flags & MAY_BE_TRUNCATED_FLAG) != 0,
-        (flags & CHECKING_VERSIONS_FLAG) != 0,
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
   @Override
   public void writeTo(ByteWriter writer) {
     subscription.writeTo(writer);
-    writer.writeByte(
-        (mayBeTruncated ? MAY_BE_TRUNCATED_FLAG : 0)
-            | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0));
     writer.writeVarLong(cursor);
     writer.writeSignedVarLong(leaderEpoch);
     writer.writeVarLong(Integer.toUnsignedLong(creditBytes));
     writer.writeVarLong(retainedCursor);
     writer.writeSignedVarLong(backupCursor);
     writer.writeBoolean(isRecovering);
+    writer.writeBoolean(mayBeTruncated);
     writer.writeBoolean(isRestoring);
   }
 }

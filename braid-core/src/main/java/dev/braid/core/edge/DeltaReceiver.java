@@ -114,7 +114,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
   private boolean hasRecoveredAfterLeaderChange;
-  private boolean hasPassedVersionCheck;
   private boolean mayFollowUncleanElection;
 
   /**
@@ -190,14 +189,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return isRestoreVerified && cursors.hasRetainedCheckpoint();
   }
 
-  /** Returns whether a head of the barrier came before a truncation was excluded. */
+  /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
   public boolean hasRecoveredAfterLeaderChange() {
     return hasRecoveredAfterLeaderChange;
-  }
-
-  /** Declares that no result topic shows a truncation that such a head may follow. */
-  public void recordVersionCheck() {
-    hasPassedVersionCheck = true;
   }
 
   /** Returns whether that head's topic permits unclean elections. */
@@ -416,7 +410,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         backupCursors.getCursor(partition),
         isRecovering(partition),
         uncheckedPartitions.get(partition),
-        hasRecoveredAfterLeaderChange && !hasPassedVersionCheck,
         isRecovering(partition) && isRestoring);
   }
 
@@ -509,12 +502,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       return;
     }
     long cursor = cursors.get(partition);
-    if (progress.truncation().requiresVersionCheck() && isRecovering(partition)) {
+    if (progress.truncation().isPossible() && isRecovering(partition)) {
       hasRecoveredAfterLeaderChange = true;
       mayFollowUncleanElection |=
           progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;
     }
-    boolean isTruncationExcluded = progress.truncation().isExcludedByCursors();
+    boolean isTruncationExcluded = progress.truncation() == TruncationStatus.EXCLUDED;
     if (isTruncationExcluded || isRecovering(partition)) {
       uncheckedPartitions.set(partition, !isTruncationExcluded);
     }

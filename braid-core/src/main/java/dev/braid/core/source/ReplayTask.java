@@ -8,6 +8,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -72,7 +73,10 @@ public final class ReplayTask implements Backfill.Listener {
     this.gaps = new PartitionGaps(context.getTopology(), partition);
     this.receivers = new Receivers(context, basis.leaderEpochs());
     this.evidence =
-        new TruncationEvidence(context, basis.checkedLeaderEpoch(), basis.progress().truncation());
+        new TruncationEvidence(
+            context,
+            basis.checkedLeaderEpoch(),
+            basis.progress().truncation() == TruncationStatus.EXCLUDED);
     this.input =
         RepairedPartition.openPartition(
             context.getServices().connectors(), context.getTopology(), partition);

@@ -85,7 +85,6 @@ class ResultEncoderTest {
             false,
             false,
             false,
-            false,
             0,
             new long[0],
             ResultPosition.NONE,
