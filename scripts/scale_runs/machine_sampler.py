@@ -1,4 +1,4 @@
-"""A program that prints this machine's use of CPU and memory as CSV, until it is killed."""
+"""A program that prints this machine's use of CPU, memory and network as CSV, until it is killed."""
 
 import time
 from pathlib import Path
@@ -19,16 +19,30 @@ def read_used_megabytes() -> int:
     return (kibibytes["MemTotal:"] - kibibytes["MemAvailable:"]) * 1024 // 1_000_000
 
 
+def read_event_counts() -> list[int]:
+    """Returns the context switches, and the TCP segments that were sent and received."""
+    stat = Path("/proc/stat").read_text().split()
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+    return [int(stat[stat.index("ctxt") + 1]), int(tcp["OutSegs"]), int(tcp["InSegs"])]
+
+
 def main() -> None:
-    print("epoch_seconds,user_percent,kernel_percent,io_wait_percent,steal_percent,memory_mb")
-    previous_ticks = read_cpu_ticks()
+    print(
+        "epoch_seconds,user_percent,kernel_percent,io_wait_percent,steal_percent,memory_mb,"
+        "context_switches_per_s,sent_segments_per_s,received_segments_per_s"
+    )
+    previous_ticks, previous_counts = read_cpu_ticks(), read_event_counts()
+    previous_time = time.monotonic()
     while True:
         time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
-        ticks = read_cpu_ticks()
+        ticks, counts, sample_time = read_cpu_ticks(), read_event_counts(), time.monotonic()
         increases = [now - before for now, before in zip(ticks, previous_ticks)]
         percents = [round(100 * part / max(1, sum(increases))) for part in increases[:-1]]
-        print(round(time.time()), *percents, read_used_megabytes(), sep=",", flush=True)
-        previous_ticks = ticks
+        seconds = sample_time - previous_time
+        rates = [round((now - before) / seconds) for now, before in zip(counts, previous_counts)]
+        print(round(time.time()), *percents, read_used_megabytes(), *rates, sep=",", flush=True)
+        previous_ticks, previous_counts, previous_time = ticks, counts, sample_time
 
 
 if __name__ == "__main__":

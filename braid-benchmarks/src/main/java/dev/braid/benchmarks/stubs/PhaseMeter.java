@@ -30,6 +30,7 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
         stubs.stream()
             .collect(Collectors.toMap(stub -> stub, stub -> stub.logFile().toFile().length()));
     List<Optional<MetricsSample>> firstMetrics = nodes.stream().map(this::readMetrics).toList();
+    List<KernelSample> firstCounts = readKernelSamples(nodes);
     CpuUsage usage = new CpuUsage(CpuSample.readSample(processes));
     Runnable sampleCpu = () -> usage.addSample(CpuSample.readSample(processes));
     ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
@@ -41,6 +42,7 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
       sampler.shutdown();
       sampler.awaitTermination(1, TimeUnit.MINUTES);
       sampleCpu.run();
+      List<KernelSample> lastCounts = readKernelSamples(nodes);
       output.printf(
           Locale.ROOT,
           "%s: %s %s stub_cores=%.2f %s%n",
@@ -58,15 +60,24 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
                 .orElse("metrics=unavailable");
         output.printf(
             Locale.ROOT,
-            "  %s %s cores=%.3f %s %s%n",
+            "  %s %s cores=%.3f %s %s %s%n",
             name,
             node.id(),
             usage.getCores(node),
             rates,
+            lastCounts.get(index).describeRatesSince(firstCounts.get(index)),
             usage.describeThreads(node));
       }
       output.flush();
     }
+  }
+
+  private static List<KernelSample> readKernelSamples(List<ClusterProcess> nodes)
+      throws InterruptedException {
+    List<String> sockets = KernelSample.listSockets();
+    return nodes.stream()
+        .map(node -> KernelSample.readSample(node.process().pid(), sockets))
+        .toList();
   }
 
   private Optional<MetricsSample> readMetrics(ClusterProcess node) {
