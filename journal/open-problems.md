@@ -13,7 +13,6 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 | "Set aside the fixes for the state of earlier releases" | Rows 10, 29 and 35, replays of stored gaps that hide no event, and the mutation of a gap's markers | Random seeds, the cost of row 35's comparison, and a second reader for the changed cause in `ownerThatPrecedesItsStoredGapStops` |
 | "Set aside the hot sets at backup cursors and three stricter checks" | Both listed cases of row 20, a proof for row 22, and strict checks of second loads, unrecorded losses and the margin | Tests on real processes, and a second reader for the proof. Row 20 keeps a case: 4,096 changes beside a lagging receiver. |
 | "Set aside the check of versions against the result topic" | Row 1's four expected failures pass | A model, real Kafka, and a review of its wait of up to 10 s, which it adds to the promises' exceptions. New events can still hide a loss. |
-| Revert "Spread checkpoints by a hashed phase, under a budget for the job" | Checkpoints without lock-step | New mutation hints, and its effect on recoveries |
 
 ## Losses and wrong answers
 
@@ -244,8 +243,8 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
-- One busy partition makes all tasks checkpoint together, which exceeds one S3 prefix at 40,000 tasks. A trial with a hashed phase and a budget for the job cut 0.48 checkpoints a second for each task to 0.033.
-  The commit "Spread checkpoints by a hashed phase, under a budget for the job" has it, and the next commit reverts it. Its two test failures were [not caused by the schedule](changed-checks.md#checkpoint-timing-in-loststatescheduletest). Its effect on recoveries was not measured.
+- Placement does not keep sources out of their receivers' racks, so such a rack's loss [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
+- The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security

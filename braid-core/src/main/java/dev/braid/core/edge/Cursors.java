@@ -22,6 +22,7 @@ final class Cursors {
   private boolean isAheadOfRetained;
   private boolean isAheadOfCaptured;
   private long largestAdvance;
+  private long totalAdvance;
 
   Cursors(StoredCursors stored) {
     long[] restored = stored.offsets().clone();
@@ -78,6 +79,7 @@ final class Cursors {
   }
 
   void advance(int partition, long cursor, int leaderEpoch) {
+    totalAdvance += cursor - current[partition];
     current[partition] = cursor;
     leaderEpochs[partition] = leaderEpoch;
     largestAdvance = Math.max(largestAdvance, cursor - captured[partition]);
@@ -88,6 +90,11 @@ final class Cursors {
   /** Returns the most offsets that one cursor has moved since the last capture. */
   long getLargestAdvance() {
     return largestAdvance;
+  }
+
+  /** Returns the offsets that all cursors together have moved since the last capture. */
+  long getTotalAdvance() {
+    return totalAdvance;
   }
 
   boolean isAheadOfRetained() {
@@ -103,6 +110,7 @@ final class Cursors {
     captured = current.clone();
     isAheadOfCaptured = false;
     largestAdvance = 0;
+    totalAdvance = 0;
     return new StoredCursors(captured, leaderEpochs.clone(), completeThroughMillis);
   }
 

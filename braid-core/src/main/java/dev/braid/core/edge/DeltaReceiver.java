@@ -24,6 +24,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.StoredCursors;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.task.Cadence;
+import dev.braid.core.task.CheckpointBudget;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.TaskContext;
@@ -124,6 +125,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   private long deltaCount;
   private long capturedDeltaCount;
+  private long capturedNanos;
   private boolean isStopping;
 
   /** Subscribes from the {@code stored} cursors, or from the job's start offsets. */
@@ -131,6 +133,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       TaskContext context, TaskStore store, StoredCursors stored, EntryApplier deltaApplier) {
     this.context = context;
     this.store = store;
+    this.capturedNanos = context.getNanos();
     this.isRestoreVerified = store.isRestoreVerified();
     this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
     this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
@@ -359,19 +362,18 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     if (isStopping && !cursors.areRetained()) {
       return Urgency.IMMEDIATE;
     }
-    long replayVolume = Math.max(cursors.getLargestAdvance(), deltaCount - capturedDeltaCount);
-    boolean isOverBudget =
-        backlogPartitions.nextClearBit(0) == cursors.size()
-            ? replayVolume / BACKLOG_REPLAY_FACTOR > context.getSettings().replayBudget()
-            : replayVolume > context.getCadence().getReplayBudget();
-    if (isOverBudget || hasUnsavedHaltedPartition()) {
+    if (hasUnsavedHaltedPartition()) {
       return Urgency.BY_VOLUME;
+    }
+    if (isOverReplayBudget()) {
+      return Urgency.BY_REPLAY;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
   public StoredCursors captureCursors() {
     capturedDeltaCount = deltaCount;
+    capturedNanos = context.getNanos();
     return cursors.captureState(computeLastKnownMillis());
   }
 
@@ -411,6 +413,18 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         isRecovering(partition),
         uncheckedPartitions.get(partition),
         isRecovering(partition) && isRestoring);
+  }
+
+  /** Offsets matter only if their source is lost too, and advance for all receivers alike. */
+  private boolean isOverReplayBudget() {
+    CheckpointBudget budget = context.getCheckpointBudget();
+    long maxVolume =
+        backlogPartitions.nextClearBit(0) == cursors.size()
+            ? BACKLOG_REPLAY_FACTOR * context.getSettings().replayBudget()
+            : budget.getReplayBudget();
+    return deltaCount - capturedDeltaCount > maxVolume
+        || (cursors.getLargestAdvance() > maxVolume
+            && budget.permitsRound(cursors.getTotalAdvance(), context.getNanos() - capturedNanos));
   }
 
   private boolean hasUnsavedHaltedPartition() {

@@ -420,7 +420,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (stopAlignment != null && isAheadOfRetained()) {
       return Urgency.IMMEDIATE;
     }
-    if (position - captured.position() > context.getCadence().getReplayBudget()) {
+    if (position - captured.position() > context.getCheckpointBudget().getReplayBudget()) {
       return Urgency.BY_VOLUME;
     }
     if (evidence.getCheckedLeaderEpoch() != capturedLeaderEpoch) {

@@ -27,16 +27,10 @@ public final class Cadence {
    */
   private static final int MAX_NOTICE_FACTOR = 3;
 
-  /** A job with fewer receivers can afford more checkpoints for each of them. */
-  private static final int FULL_REPLAY_BUDGET_RECEIVER_COUNT = 128;
-
-  private static final int MAX_REPLAY_BUDGET_DIVISOR = 4;
-
   private final TaskSettings settings;
   private final long phaseNanos;
   private final int flushFactor;
   private final int noticeFactor;
-  private final int replayBudgetDivisor;
 
   /** {@code workerAddress} shifts the ticks, so that workers with one clock do not send at once. */
   Cadence(TaskSettings settings, JobTopology topology, int workerCount, String workerAddress) {
@@ -56,17 +50,6 @@ public final class Cadence {
         Math.max(
             computeFactor(receiverCount / RECEIVERS_PER_NOTICE_FACTOR, MAX_NOTICE_FACTOR),
             workerCount >= DOUBLE_NOTICE_WORKER_COUNT ? 2 : 1);
-    replayBudgetDivisor =
-        computeFactor(FULL_REPLAY_BUDGET_RECEIVER_COUNT / receiverCount, MAX_REPLAY_BUDGET_DIVISOR);
-  }
-
-  /**
-   * Returns the number of offsets of one partition, or of deltas, that triggers a checkpoint. A
-   * lost worker of a small job has several sources, which all read again what its receivers had not
-   * saved. See journal/recovery-time.md.
-   */
-  public long getReplayBudget() {
-    return settings.replayBudget() / replayBudgetDivisor;
   }
 
   /** Returns when a source that has sent a batch at {@code nowNanos} may send the next. */

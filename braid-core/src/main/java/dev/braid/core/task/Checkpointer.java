@@ -28,7 +28,9 @@ public final class Checkpointer {
     NONE,
     /** There is progress to save when the last checkpoint is old. */
     BY_AGE,
-    /** A replay would exceed its budget. */
+    /** A receiver's replay would exceed its budget, as may that of all others in the job. */
+    BY_REPLAY,
+    /** The task needs one as soon as the minimum interval has passed. */
     BY_VOLUME,
     /** The task cannot proceed for long without a checkpoint. */
     IMMEDIATE
@@ -57,12 +59,11 @@ public final class Checkpointer {
   private final TaskContext context;
   private final TaskStore store;
   private final Subject subject;
+  private final CheckpointSchedule schedule;
   private boolean isUnconfirmed;
   private boolean isRequested;
   private long capturedNanos = Long.MIN_VALUE;
   private long storedNanos = NOT_STORED;
-  private long dueByVolumeNanos;
-  private long dueByAgeNanos;
   private long confirmedNanos;
   private long confirmedCount;
 
@@ -70,6 +71,7 @@ public final class Checkpointer {
     this.context = context;
     this.store = store;
     this.subject = subject;
+    this.schedule = new CheckpointSchedule(context.getSettings(), context.getName().hashCode());
     this.confirmedNanos = context.getNanos();
     scheduleNextCheckpoint(confirmedNanos);
   }
@@ -105,12 +107,7 @@ public final class Checkpointer {
       return Clock.NEVER;
     }
     long dueNanos =
-        switch (subject.getUrgency()) {
-          case IMMEDIATE -> nowNanos;
-          case BY_VOLUME -> dueByVolumeNanos;
-          case BY_AGE -> dueByAgeNanos;
-          case NONE -> Clock.NEVER;
-        };
+        schedule.computeDueNanos(subject.getUrgency(), context.getCheckpointBudget(), nowNanos);
     if (nowNanos < dueNanos && !isRequested && !store.isCheckpointNeeded()) {
       return dueNanos;
     }
@@ -161,11 +158,7 @@ public final class Checkpointer {
     subject.handleConfirmation();
   }
 
-  /** Both times have jitter, so that tasks that started together do not write together. */
   private void scheduleNextCheckpoint(long nowNanos) {
-    TaskSettings settings = context.getSettings();
-    double jitter = context.getServices().random().nextDouble();
-    dueByVolumeNanos = nowNanos + (long) (settings.minCheckpointIntervalNanos() * (1 + jitter / 4));
-    dueByAgeNanos = nowNanos + (long) (settings.checkpointIntervalNanos() * (1 + jitter));
+    schedule.recordCapture(nowNanos, context.getServices().random().nextDouble());
   }
 }

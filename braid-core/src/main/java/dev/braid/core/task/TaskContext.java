@@ -28,6 +28,7 @@ public final class TaskContext {
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
   private Cadence cadence;
+  private CheckpointBudget checkpointBudget;
   private JobPlacement placement;
   private JobTopology topology;
   private final long baseSubscriptionId;
@@ -57,6 +58,7 @@ public final class TaskContext {
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
     this.cadence = createCadence(services, placement);
+    this.checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
     this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
 
@@ -86,6 +88,10 @@ public final class TaskContext {
 
   public Cadence getCadence() {
     return cadence;
+  }
+
+  public CheckpointBudget getCheckpointBudget() {
+    return checkpointBudget;
   }
 
   public long getNanos() {
@@ -118,6 +124,7 @@ public final class TaskContext {
     this.placement = placement;
     this.topology = selectTopology(placement, id);
     cadence = createCadence(services, placement);
+    checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
   }
 
   /**

@@ -16,7 +16,8 @@ import java.util.concurrent.TimeUnit;
  * @param retryIntervalNanos the first delay before an unanswered request is repeated
  * @param activityTimeoutNanos a source paces itself only on receivers that it heard within this
  *     time (R4)
- * @param checkpointIntervalNanos a task checkpoints by age after one to two times this
+ * @param checkpointIntervalNanos the period of a task's checkpoints by age, unless its job's {@link
+ *     CheckpointBudget} needs a longer one
  * @param minCheckpointIntervalNanos the shortest time between two checkpoints by volume
  * @param replayBudget the number of offsets of one partition, or of deltas, that triggers a
  *     checkpoint

@@ -32,12 +32,6 @@ class CadenceTest {
     assertThat(measurePeriodMillis(cadence::getNextStatusNanos)).isEqualTo(statusMillis);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 25000", "4, 25000", "256, 100000", "19000, 100000"})
-  void onlySmallJobsCheckpointSooner(int aggregateCount, long expectedBudget) {
-    assertThat(createCadence(aggregateCount, 4, "a:1").getReplayBudget()).isEqualTo(expectedBudget);
-  }
-
   @Test
   void completeThroughOfTheLargestJobAgesByLessThanTwoSeconds() {
     long noticeMillis =

@@ -1,0 +1,69 @@
+package dev.braid.core.task;
+
+import dev.braid.core.job.JobTopology;
+
+/**
+ * How often the tasks of one job may checkpoint, so that their requests fit one S3 prefix. The
+ * figures in the comments are for the default settings. See journal/checkpoint-schedule.md.
+ */
+public final class CheckpointBudget {
+  /** 750 checkpoints a second, with up to four writes each. A prefix takes 3,500 writes. */
+  private static final int MAX_CHECKPOINTS_PER_INTERVAL = 22_500;
+
+  /** Ten checkpoints a second are no burst, so a small job waits less than an interval. */
+  private static final int MAX_UNSPREAD_CHECKPOINTS_PER_INTERVAL = 300;
+
+  /** Offsets cause at most one checkpoint for every 10,000 events that an owner gets on average. */
+  private static final int EVENT_SHARES_PER_REPLAY_BUDGET = 10;
+
+  /** A job with fewer receivers can afford more checkpoints for each of them. */
+  private static final int FULL_REPLAY_BUDGET_RECEIVER_COUNT = 128;
+
+  private static final int MAX_REPLAY_BUDGET_DIVISOR = 4;
+
+  private final TaskSettings settings;
+  private final int aggregateCount;
+  private final int receiverCount;
+
+  CheckpointBudget(TaskSettings settings, JobTopology topology) {
+    this.settings = settings;
+    aggregateCount = topology.parallelism().aggregateCount();
+    receiverCount =
+        topology.plan().views().size() * (aggregateCount + topology.parallelism().partialCount());
+  }
+
+  /**
+   * Returns the number of offsets of one partition, or of deltas, that triggers a checkpoint. A
+   * lost worker of a small job has several sources, which all read again what its receivers had not
+   * saved. See journal/recovery-time.md.
+   */
+  public long getReplayBudget() {
+    int ratio = Math.max(1, FULL_REPLAY_BUDGET_RECEIVER_COUNT / receiverCount);
+    return settings.replayBudget()
+        / Math.min(MAX_REPLAY_BUDGET_DIVISOR, Integer.highestOneBit(ratio));
+  }
+
+  /**
+   * Returns whether the job can afford that all its receivers checkpoint, after its partitions
+   * together have advanced by {@code offsetCount} in {@code elapsedNanos}.
+   */
+  public boolean permitsRound(long offsetCount, long elapsedNanos) {
+    return offsetCount / aggregateCount >= settings.replayBudget() / EVENT_SHARES_PER_REPLAY_BUDGET
+        && elapsedNanos >= computeRoundNanos(MAX_CHECKPOINTS_PER_INTERVAL);
+  }
+
+  /** Returns the period of the checkpoints by age. */
+  long getIntervalNanos() {
+    return Math.max(
+        settings.checkpointIntervalNanos(), computeRoundNanos(MAX_CHECKPOINTS_PER_INTERVAL));
+  }
+
+  /** Returns the time over which checkpoints that all tasks need at once are spread. */
+  long getSpreadNanos() {
+    return Math.min(getIntervalNanos(), computeRoundNanos(MAX_UNSPREAD_CHECKPOINTS_PER_INTERVAL));
+  }
+
+  private long computeRoundNanos(int checkpointsPerInterval) {
+    return settings.checkpointIntervalNanos() / checkpointsPerInterval * receiverCount;
+  }
+}
