@@ -6,25 +6,33 @@ The second judged 575893d1. Neither ran anything, so "fails on the old behaviour
 | Verdict | Count | Numbers, in the order of that release's list |
 | --- | --- | --- |
 | [Fixed](#fixed) | 25 | 2, 3, 5, 7, 8, 11 to 15, 17 to 19, 21, 26, 27, 30, 32 to 34, 36, 38, 40 to 42 |
+| [Fixed after the review](#fixed-after-the-review) | 3 | 10, 29, 35 |
 | [No possible fix](#no-possible-fix) | 8 | 4, 6, 9, 16, 28, 31, 37, 39 |
 | [No wrong answer](#no-wrong-answer) | 3 | 23 to 25 |
-| [Open](#open) | 6 | 1, 10, 20, 22, 29, 35 |
+| [Open](#open) | 3 | 1, 20, 22 |
 
 [Four more](#found-since) were found during this work, and are fixed. An issue counts as open while any of its cases has a fix left to try, however rare that case is.
 A proof must show two histories that no node can tell apart, or data that exists nowhere and that Braid could not have kept.
 
 ## Open
 
-Four of these are narrower than in 0.4.1. For 20, only the retention margin has changed, and 29 is unchanged.
+For 20, only the retention margin has changed since 0.4.1. Issues 1 and 22 are narrower.
 
 | | Issue | What is closed | What remains | Fix left to try |
 | --- | --- | --- | --- | --- |
 | 1 | Rows can cover less after Kafka loses input while the tasks fail too | A running partial task is heard (`TopicChangeTest.ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail`, with a mutation). The [proof](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix) for absent or silent evidence holds. | Only the result topic shows the loss. `TruncationScheduleTest.noReadOmitsAKeyThatOnlyTheResultTopicHas` is expected to fail. | Send the scanned keys and versions [to their owner](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone). |
-| 10 | A task restores another task's checkpoint if an earlier release wrote it | Views of release 0.4.0 or later, and every task with a backup (`BackupScheduleTest.taskIgnoresAnotherTasksCheckpointOfAnEarlierRelease`, with a mutation). That test has only a current view. | An older view before its first backup. [Proof 1](#remainders-of-the-backups) covers equal bytes, but `KeyOwnershipCheck` still skips the directly preceding epoch, whose keys can show the mistake. | Check that epoch too, for two more GETs at one upgrade. |
 | 20 | A backup needs earlier records if its source has discarded their hot sets | The retention margin and the group offsets include those records (`RestoreScheduleTest.retentionMarginKeepsTheRecordsOfDiscardedHotSets`, with a mutation). | That test's Kafka obeys the margin, and a real one deletes by time. With the old schedule the task stops, and a new job names a loss (`LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet`). The hot set exists nowhere only because the source has discarded it. | Keep the hot sets at the backups' cursors, which are at most one for each receiver. |
 | 22 | A very old row of an unexpired window is deleted and repeated | The limit of 25 days is gone, and a new sink needs the permission. The case of a stored job without `AlterConfigs` has no fix. | No coordinator runs the job when the extension is due. The [proof](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) shows that no process can act then, but one could have acted earlier. The first review had accepted it. | Keep `retention.ms` unlimited, and trim the topic with `DeleteRecords`. That needs another permission, and a stopped job's topic would not shrink. |
-| 29 | A deletion of all objects of a windowed view can go unnoticed at an upgrade | A deletion after the owner's first start under this release. The [proof](bugs/deletion-at-upgrade-goes-unnoticed.md) holds for a job that has committed no group offset. | Since the second release, a job normally commits its checkpointed offsets, which tell the proof's two histories apart. The expected failure became a test without an expired window. | Stop an owner without a checkpoint if the job's group has an offset above the start. |
-| 35 | A take-over keeps the rows that the previous holder has lowered | A take-over under this release (`StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`, on a topic that 0.4.1 has lowered). | A take-over that an earlier release has completed. Its lowered rows stay after the upgrade. | Compare all rows with the topics once at the upgrade, as a job with a stored gap does. |
+
+## Fixed after the review
+
+No reviewer has judged these. Each test fails under the named mutation, which restores the earlier behaviour.
+
+| | Issue | Test and mutation | What remains, and why it has no fix |
+| --- | --- | --- | --- |
+| 10 | A task restores another task's checkpoint if an earlier release wrote it | `BackupScheduleTest.ownerOfAnOldViewRefusesAnotherOwnersCheckpointOfThePrecedingEpoch`, `r15-keys-of-the-preceding-epoch-are-not-checked` | A checkpoint without a key of another task, which [proof 1](#remainders-of-the-backups) covers. |
+| 29 | A deletion of all objects of a windowed view can go unnoticed at an upgrade | `DeletionAtUpgradeTest.groupOffsetsKeepAnExpiredWindowFromReturning`, `r13-group-offsets-are-not-checked` | A job whose group has no readable offset above the start. The [proof](bugs/deletion-at-upgrade-goes-unnoticed.md) covers it. |
+| 35 | A take-over keeps the rows that the previous holder has lowered | `TakeoverAtUpgradeTest.upgradeRestoresTheRowThatAnEarlierTakeoverHasKept`, `r10-rows-of-an-earlier-takeover-are-not-compared` | Only the rows of expired windows, which the job no longer has (issue 6). |
 
 ## Fixed
 

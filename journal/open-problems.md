@@ -16,15 +16,11 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 
 ## Losses and wrong answers
 
-[Six of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
+[Three of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
 
 - A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
 - A [very old row of an unexpired window](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) is deleted and repeated while no coordinator runs its job.
 - A source does not keep the hot sets at its receivers' backups, so a restore can need the block before a cursor.
-- An upgrade does not compare the rows of a [take-over](bugs/take-over-keeps-lowered-rows.md) that an earlier release has completed.
-- Earlier releases stored no [record of an owner's checkpoints](rebuilding-expiry.md#deleted-objects). Until an owner's first start after the
-  upgrade, the deletion of all its view's objects can therefore [go unnoticed](bugs/deletion-at-upgrade-goes-unnoticed.md). Assuming a record stopped intact jobs. The group offsets were not tried as evidence.
-- The keys of a [checkpoint without a name](bugs/foreign-backup-accepted.md) are not checked if it has the directly preceding epoch.
 
 ## Decoding
 
@@ -274,12 +270,11 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
 - The tests of `rejected_count` after an upgrade demand null where they demanded the total.
 - `DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` replaces an expected failure, and has no expired window.
-- `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue.
+- `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue. Continuing [could lower a read](skips.md#gaps-of-earlier-releases).
 - `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands only that the task does not publish, where it had to fail.
 - `OperationsIT`, `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` request backups, so they no longer show that the group offsets and the margin advance by themselves.
 - `upgrade/second-cluster-displaces-earlier-release --other-secret` accepts a second cluster that has overwritten the cluster state, if it runs no task.
 - With `--replace-after`, which `ScaleRunIT` now passes, P4 excuses one move of each task to a replacement.
-- The mutation `r9-markers-of-a-gap-are-lost` was deleted, although its code in `OutstandingMarkers` remains.
 - [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.
   `restart-rescans-result-topic`, `resend-blocks-exports` and `stop-times-out-during-row-comparison` are among the last, although an upgrade with a gap and a take-over still compare all rows.
 - `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).

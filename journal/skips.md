@@ -59,6 +59,18 @@ before one of those was refused. A crash just after the repair, followed by the 
 | Stop only if the task has published events of the gap | Nothing stored says so. |
 | Stop every task whose cursors precede such a gap, or whose slots precede a reset (chosen) | It needs no record, so `PassedGaps`, its count and a receiver's skipping of a gap are deleted. A job whose gap omitted nothing published can stop needlessly, and continues under a new name. |
 
+That rule first stopped more tasks than it had to. Two kinds of gap cannot lower a row, and no longer stop a task (`ReplayCheck.mayHideEvents`):
+
+- A source's gap with an empty range omits nothing.
+- A receiver's gap for deleted or unreadable records only permitted a skip, and was stored for every partition that might need one. No receiver skips now, so the source supplies every record or refuses the replay.
+
+If Kafka has deleted records after the task's cursor, the stop is necessary. In `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` the owner was down while they arrived. In
+`ownerThatHasPublishedTheEventsOfItsStoredGapLowersNoRead` it served them to a reader, and crashed before a checkpoint. Its saved state and the gap are equal in both, and only the reader knows
+of the row, because a read writes nothing and a view need not have a sink. Continuing breaks P2 in the second history, and the events exist nowhere. `submit --from` opens that state whole.
+
+One case is left to try. If a source's own checkpoint still precedes its gap, its emit limit can show that no epoch has sent a record of the gap. That evidence lasts only until
+the source's next checkpoints, and the receivers would need it in a message.
+
 An earlier release could also leave a topic with the rows of another state of the same owner. The first fix took each epoch without a checkpoint for a restore, and
 [scanned the topic after crashes](bugs/restart-rescans-result-topic.md). Now an owner with such a gap resends all rows until it has a backup, which it requests at once.
 No later epoch restores a checkpoint from before the backup, so no further switch is possible.

@@ -13,10 +13,10 @@ second new checkpoint. It started from zero without a failure, and an expired wi
 
 **Cost.** None is known.
 
-**What remains.** The deletion goes unnoticed if it precedes the owner's first start under this release. The store is then the same as that of a job that was upgraded
+**What remains.** The deletion goes unnoticed if it precedes the owner's first start under this release, and the job's consumer group has no readable offset above its start. The store is then the same as that of a job that was upgraded
 before its first checkpoint. Kafka need not differ either, because rows are published before any checkpoint.
 
-**Proof that no fix exists.** Take a job of a release that recorded nothing about checkpoints. Its input ends with a late event `e` of window `w`.
+**Proof that the rest has no fix.** Take a job of a release that recorded nothing about checkpoints. Its input ends with a late event `e` of window `w`.
 
 | | History A | History B |
 | --- | --- | --- |
@@ -36,4 +36,10 @@ version, so no version falls and each event counts once. In A, `w` returns with 
 **Failed attempt.** Every owner in a cluster state before version 4 counted as having checkpoints. A job that had run for 10 s under da05373 then failed after an ordinary
 upgrade, with all four owners asking for a repair. It was undone, because it stops intact jobs.
 
-**Review.** The proof needs a job that has committed no group offset. Most jobs have, so [a fix is left to try](../known-issues-audit.md#open).
+**Second fix.** A reviewer noted that the proof needs a job without group offsets, and that most jobs have some. The second release and 0.3.0 committed only an offset that the
+retained checkpoints of all receivers covered. So an owner of a view from before 0.4.0 that has neither a checkpoint nor a record now reads its group's offsets after its fence
+(`GroupOffsetCheck`), and stops if one is above the start. No source overwrites them meanwhile, because a commit needs the backup cursors of all receivers.
+No other task sends that request. The test is `DeletionAtUpgradeTest.groupOffsetsKeepAnExpiredWindowFromReturning`.
+`StoredSampleIT.groupOffsetsStopAnOwnerOfWindowsWhoseObjectsWereDeleted` runs it on real processes. Its first version failed, because the short recording of 0.3.0 has committed only the offset 0. It now commits one itself.
+
+Kafka removes the offsets of a group without members after `offsets.retention.minutes`, and refuses them without a permission on the group. History A then equals history B again.

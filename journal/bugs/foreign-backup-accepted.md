@@ -28,4 +28,6 @@ backup is then a valid state of the other, and once Kafka has deleted that input
 
 **Since the [automatic backups](../backups.md):** A checkpoint without a name is ignored if its view is from release 0.4.0 or later, or if the task has a backup.
 
-**Review.** The proof does not cover a checkpoint of the directly preceding epoch whose keys belong to another task, so [a fix is left to try](../known-issues-audit.md#open).
+**Third fix:** A reviewer noted that the keys can show the mistake in the directly preceding epoch too, so that checkpoint is now checked as well. It costs each
+aggregate and partial task of a release before 0.4.0 two GETs at the upgrade, whose time was not measured. The manifest now decides whether a checkpoint has a name, in place of
+the metadata's version. The test is `BackupScheduleTest.ownerOfAnOldViewRefusesAnotherOwnersCheckpointOfThePrecedingEpoch`.

@@ -29,3 +29,17 @@ The sinks keep their generation. So the offsets of expired windows stay valid, n
 **Test:** `StoredGapIT.takeoverRestoresTheRowsThatACopyHasLowered`, on a topic that release 0.4.1 has lowered.
 
 **Cost:** Each sink reads its whole partitions once after such a take-over.
+
+## A take-over of an earlier release
+
+Such a take-over stored no offsets. An owner that restores a checkpoint and has no backup yet therefore sends all rows, as it does after a stored gap, but only where a take-over can have happened.
+
+| View | Evidence | Comparison |
+| --- | --- | --- |
+| From before 0.4.0 | None, because a take-over only replaced the URI of the owning store | Always |
+| From 0.4.0 or 0.4.1 | Every take-over has raised the claim's generation. So has a replacement of most coordinators, which the stored claim does not distinguish. | If the generation is above 0 |
+| From this release | The take-over's offsets | Never at an upgrade |
+
+**Test:** `TakeoverAtUpgradeTest`, in the simulation. The lowered row is constructed, because a recorded sample opens in another directory and so needs a take-over of this release.
+
+**Cost:** These sinks read their whole partitions once, and again if an owner restarts before its first backup. It was not measured anew. The same comparison took [about 20 s for 3 million rows](topic-comparison-blocks-exports.md).

@@ -134,6 +134,22 @@ class BackupScheduleTest {
   }
 
   @Test
+  void ownerOfAnOldViewRestoresItsOwnCheckpointWithoutAStateName() {
+    restoreUnnamedCheckpoints(/* isOwnState= */ true);
+
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  @Test
+  void ownerOfAnOldViewRefusesAnotherOwnersCheckpointOfThePrecedingEpoch() {
+    restoreUnnamedCheckpoints(/* isOwnState= */ false);
+
+    job.assertKeyStaysUnavailable(5 * SECOND);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+  }
+
+  @Test
   void backupFromBeforeAnAddedSinkRepeatsNoRow() {
     job = new ScriptedJob(options -> options.startsWithoutSink = true);
     job.produceColdEvents(1, 50);
@@ -535,6 +551,28 @@ class BackupScheduleTest {
     assertThat(job.readKey(job.getLoop(job.owner)).row().version())
         .as("version of the split key")
         .isEqualTo(job.key.getEvents().size());
+  }
+
+  /** Starts the owner's epoch 2 with checkpoints of epoch 1, as after an upgrade from 0.3.0. */
+  private void restoreUnnamedCheckpoints(boolean isOwnState) {
+    job = new ScriptedJob(options -> options.firstViewEditor = view -> view.withLanguageVersion(0));
+    job.produceColdEvents(1, 20);
+    job.produceKeyEvents(3);
+    job.simulation.runFor(5 * SECOND);
+    job.readUntilKeyIsCurrent();
+    Map<String, byte[]> objects =
+        job.copyObjects(
+            isOwnState ? job.owner : new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index()));
+    objects.replaceAll(
+        (name, content) ->
+            parseName(name).isCheckpoint() ? removeStateName(name, content) : content);
+    var bucket = job.simulation.getBucket();
+    bucket
+        .listObjects(job.simulation.getTopology().getBackupPrefix(job.owner))
+        .forEach(object -> bucket.deleteObject(object.name()));
+
+    restoreBackup(job.owner, objects);
+    assertThat(job.getEpoch(job.owner)).isEqualTo(2);
   }
 
   private void splitKeyAndCheckpoint() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
@@ -18,6 +19,7 @@ import dev.braid.core.metadata.StoredExpiry;
 import dev.braid.core.metadata.TaskMetadata;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateCodec;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.checker.Observation;
@@ -33,23 +35,66 @@ import dev.braid.state.format.ObjectName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks of a view with a retention lose their objects while the cluster is down (R13). */
 class DeletionAtUpgradeTest {
   private static final long OLD_MILLIS = SimulationContext.START_WALL_MILLIS - 7_200_000;
   private static final String STATE_OBJECT = "cluster/state";
 
-  private final ScriptedJob job =
-      new ScriptedJob(
-          options -> {
-            options.window = new WindowShape(60_000, 1, 60_000);
-            options.windowStartMillis = OLD_MILLIS;
-          });
+  private ScriptedJob job = createJob(UnaryOperator.identity());
+
+  private static ScriptedJob createJob(UnaryOperator<ViewPlan> viewEditor) {
+    return new ScriptedJob(
+        options -> {
+          options.window = new WindowShape(60_000, 1, 60_000);
+          options.windowStartMillis = OLD_MILLIS;
+          options.firstViewEditor = viewEditor;
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupOffsetsKeepAnExpiredWindowFromReturning(boolean losesFirstRequests) {
+    job = createJob(view -> view.withLanguageVersion(0));
+    expireWindow();
+    assertThat(readWindow(OLD_MILLIS).isExpired()).isTrue();
+    var kafka = job.simulation.getKafka();
+    kafka.setGroupOffsets(Map.of(0, 0L, 1, 1L));
+    var requests =
+        kafka
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request -> losesFirstRequests && request.operation().equals("listGroupOffsets"));
+
+    restartWithoutObjects(unused -> CheckpointRecord.NONE);
+    assertThat(job.getState(job.owner).isPublishing()).isFalse();
+    requests.dropItems();
+
+    // The first repair rebuilds the owner, which then finds no record of its horizon.
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.EXPIRY_LOST);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+  }
+
+  /** An earlier release committed the start offsets until every receiver had a checkpoint. */
+  @Test
+  void ownerReplaysAllInputIfTheGroupHasTheStartOffsets() {
+    job = createJob(view -> view.withLanguageVersion(0));
+    job.simulation.getKafka().setGroupOffsets(Map.of(0, 0L, 1, 0L));
+
+    restartWithoutObjects(unused -> CheckpointRecord.NONE);
+
+    job.assertConverges();
+    assertThat(readWindow(SimulationContext.START_WALL_MILLIS).row().version()).isEqualTo(10);
+  }
 
   @Test
   void ownerFailsWithACheckpointRecord() {

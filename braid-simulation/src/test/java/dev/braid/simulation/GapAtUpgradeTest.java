@@ -64,8 +64,128 @@ class GapAtUpgradeTest {
         Map.of());
     job.simulation.getCheckers().getTaskFailure().expectRepairs();
 
-    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_PRECEDES_GAP);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.DELETED);
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
+  }
+
+  /** A repair stored such a gap for each partition with deleted records, needed or not. */
+  @ParameterizedTest
+  @EnumSource(names = {"AGGREGATE", "PARTIAL"})
+  void taskReplaysItsStoredGapIfKafkaHasTheRecords(TaskKind kind) {
+    TaskId task = kind == TaskKind.AGGREGATE ? job.owner : job.partials.get(0);
+    job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE + 2);
+    job.simulation.runFor(5 * SECOND);
+    long logStartOffset = job.getInputLog().getEndOffset() - 1;
+    var puts = job.holdStoreRequests(task, "put", "");
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.getInputLog().deleteRecordsBefore(logStartOffset);
+    long toOffset =
+        job.simulation.getTopology().hotKeyPolicy().findFirstDerivableOffset(logStartOffset);
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(SOURCE, List.of(task), 0, toOffset, Diagnosis.Kind.DELETED, 1)),
+        Map.of());
+    job.simulation.runFor(SECOND);
+
+    job.restartTasks(SOURCE, task);
+    puts.dropItems();
+
+    job.readUntilKeyIsCurrent();
+    restartAllTasks();
+    assertThat(getLastResultVersion()).isEqualTo(job.key.getEvents().size());
+  }
+
+  /** The saved state equals that of {@link #ownerThatPrecedesItsStoredGapStops}. */
+  @Test
+  void ownerThatHasPublishedTheEventsOfItsStoredGapLowersNoRead() {
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.faults.restartTask(job.owner, 12 * SECOND);
+    job.simulation.runFor(5 * SECOND);
+    puts.dropItems();
+    long endOffset = job.getInputLog().getEndOffset();
+    job.getInputLog().deleteRecordsBefore(endOffset);
+    job.restartTasks(SOURCE);
+
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(
+                SOURCE, List.of(job.owner), 0, endOffset, Diagnosis.Kind.DELETED, 1)),
+        Map.of());
+    job.simulation.runFor(5 * SECOND);
+
+    job.assertKeyStaysUnavailable(10 * SECOND);
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.DELETED);
+  }
+
+  @Test
+  void ownerReplaysAcrossAnEmptyGapOfItsSource() {
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    job.produceKeyEvents(3);
+    job.readUntilKeyIsCurrent();
+    storeGaps(
+        List.of(AcceptedGap.ofReceivers(SOURCE, List.of(), 3, 3, Diagnosis.Kind.UNREADABLE, 1)),
+        Map.of());
+    job.simulation.runFor(SECOND);
+
+    job.restartTasks(SOURCE, job.owner);
+    puts.dropItems();
+
+    job.produceKeyEvents(4 * ScriptedJob.BLOCK_SIZE);
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
+  }
+
+  /** The owner crosses the gap while it runs, as it could under an earlier release. */
+  @Test
+  void restartedOwnerWaitsForTheSplitEventsOfAGapThatOmitsTheirMarkers() {
+    job.produceKeyEvents(5 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(5 * SECOND);
+    long fromOffset = job.getInputLog().getEndOffset();
+    var rows = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    String ownerMachine = job.getMachine(job.owner);
+    var deltas =
+        job.simulation
+            .getNetwork()
+            .getInterceptor()
+            .holdItems(
+                packet ->
+                    ScriptedJob.containsMessage(
+                        packet,
+                        header ->
+                            header.sender().equals(SOURCE)
+                                && packet
+                                    .receiver()
+                                    .getProcess()
+                                    .getMachine()
+                                    .equals(ownerMachine)));
+    job.produceKeyEvents(2 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(3 * SECOND);
+    long toOffset = job.getInputLog().getEndOffset();
+    storeGaps(
+        List.of(
+            AcceptedGap.ofReceivers(
+                SOURCE, List.of(), fromOffset, toOffset, Diagnosis.Kind.DELETED, 1)),
+        Map.of());
+    job.simulation.runFor(SECOND);
+    job.restartTasks(SOURCE);
+    deltas.dropItems();
+    job.simulation.runFor(5 * SECOND);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    rows.releaseItems();
+    job.readUntilKeyIsCurrent();
+
+    var snapshots = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.restartTasks(job.owner);
+    puts.dropItems();
+
+    job.assertKeyStaysUnavailable(3 * SECOND);
+    snapshots.releaseItems();
+    job.readUntilKeyIsCurrent();
+    job.assertConverges();
   }
 
   /** The cluster state never records that the task has passed the gap. */

@@ -23,6 +23,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskSettings;
@@ -84,6 +85,7 @@ final class ScriptedJob {
     /** The job starts with the first view, and {@link ScriptedJob#addSink} adds the others. */
     int viewCount = 1;
 
+    UnaryOperator<ViewPlan> firstViewEditor = UnaryOperator.identity();
     UnaryOperator<SinkPlan> sinkEditor = UnaryOperator.identity();
     Consumer<Simulation> beforeSubmission = simulation -> {};
     WindowShape window;
@@ -126,7 +128,7 @@ final class ScriptedJob {
     simulation.submitJob(
         new JobPlan(
             plan.source(),
-            plan.views().subList(0, 1),
+            List.of(options.firstViewEditor.apply(plan.views().get(0))),
             options.startsWithoutSink ? List.of() : sinkPlans));
     simulation.runUntilAllTasksRun();
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
@@ -231,9 +233,10 @@ final class ScriptedJob {
 
   /** The views that the update adds start at {@code startOffsets}. */
   BooleanSupplier addSink(List<Long> startOffsets) {
+    List<ViewPlan> views = new ArrayList<>(simulation.getPlan().views());
+    views.set(0, simulation.getTopology().plan().views().get(0));
     JobSubmission whole =
-        simulation.createSubmission(
-            new JobPlan(simulation.getPlan().source(), simulation.getPlan().views(), sinkPlans));
+        simulation.createSubmission(new JobPlan(simulation.getPlan().source(), views, sinkPlans));
     JobUpdate update =
         new JobUpdate(
             simulation.getTopology(),

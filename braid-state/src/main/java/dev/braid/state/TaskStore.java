@@ -30,6 +30,9 @@ public interface TaskStore {
    */
   boolean isRestoredFromPredecessor();
 
+  /** Returns whether the restored checkpoint is of a release that stored no state name. */
+  boolean isRestoredWithoutStateName();
+
   /** Returns the highest epoch among the objects that opening listed, or 0 without any. */
   int getLastStoredEpoch();
 

@@ -30,6 +30,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -448,7 +449,7 @@ public final class TopicAdministrator {
     return openSession(sink.bootstrapServers(), sink.topic());
   }
 
-  /** Returns the job's consumer group. It has no members, and only holds offsets for lag tools. */
+  /** Returns the job's consumer group. It has no members, and only holds offsets. */
   public static String formatGroupId(JobTopology job) {
     return "braid-" + job.uniqueName();
   }
@@ -483,6 +484,24 @@ public final class TopicAdministrator {
         bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
       return new GroupOffsets(session, job).readOffsets(viewGroup);
     }
+  }
+
+  /**
+   * Returns the offsets of {@link #readGroupOffsets}, or none if Kafka refuses the authenticated
+   * request, as it does without {@code Read} on the group.
+   */
+  public Map<Integer, Long> readGroupOffsetsIfPermitted(JobTopology job, int viewGroup)
+      throws TopicException {
+    Map<Integer, Long> offsets = new HashMap<>();
+    try {
+      readGroupOffsets(job, viewGroup)
+          .forEach((sourceIndex, committed) -> offsets.put(sourceIndex, committed.offset()));
+    } catch (TopicException failure) {
+      if (failure.isTransient() || failure.getCause() instanceof AuthenticationException) {
+        throw failure;
+      }
+    }
+    return offsets;
   }
 
   /** Returns the consumer group of the sources of {@code viewGroup}. */

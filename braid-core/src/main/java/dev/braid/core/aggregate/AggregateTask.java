@@ -125,8 +125,13 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             ownedRows);
-    if (store.getBackup().getCheckpoint().isEmpty() && mayTopicsHaveOtherRows()) {
-      Arrays.stream(outputs).forEach(SinkOutput::resendAllRows);
+    // No epoch restores a state of an earlier release once the task has a backup.
+    if (store.getBackup().getCheckpoint().isEmpty()) {
+      for (int mark = 0; mark < sinks.length; mark++) {
+        if (mayTopicsHaveOtherRows() || (hasCheckpoint && mayHaveEarlierTakeover(sinks[mark]))) {
+          outputs[mark].resendAllRows();
+        }
+      }
     }
   }
 
@@ -388,11 +393,24 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   /**
    * After a gap, an earlier release could switch between states with different rows without
-   * correcting the topics. No epoch restores a state of that release once the task has a backup.
+   * correcting the topics.
    */
   private boolean mayTopicsHaveOtherRows() {
     JobTopology job = context.getTopology();
     return job.selectGroup(job.findGroup(context.getId().stage())).repairs().hasInputGap();
+  }
+
+  /**
+   * Returns whether an earlier release may have taken the topic of {@code sink} from a copy of the
+   * store, whose lowered rows it kept. Releases before 0.4.0 stored no claim that would exclude it.
+   */
+  private boolean mayHaveEarlierTakeover(int sink) {
+    JobTopology job = context.getTopology();
+    ViewPlan view = job.plan().views().get(context.getId().stage());
+    return job.origin() == null
+        && view.languageVersion() < ViewPlan.V4_RULES_LANGUAGE_VERSION
+        && (view.isFromReleaseWithoutStateNames()
+            || context.getPlacement().getClaim(sink).generation() > 0);
   }
 
   private int applyEntries(int partition, ByteReader entries) {

@@ -1,7 +1,9 @@
 package dev.braid.core.connector;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import java.util.Map;
 
 /**
  * Opens input partitions and result writers for the tasks of one event loop. Nothing here blocks.
@@ -14,4 +16,14 @@ public interface Connectors {
    * Returns a writer that has no effect on the topic or on other writers until it is initialized.
    */
   ResultWriter openResultWriter(JobTopology job, TaskId sinkTask);
+
+  /**
+   * Requests the Kafka offsets that were committed for the sources of {@code viewGroup}, by source
+   * index. They are empty for an input without consumer groups. Every failure is transient, and
+   * {@code callback} may run during the call.
+   */
+  default void requestGroupOffsets(
+      JobTopology job, int viewGroup, Callback<Map<Integer, Long>> callback) {
+    callback.handleSuccess(Map.of());
+  }
 }

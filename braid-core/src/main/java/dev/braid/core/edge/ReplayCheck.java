@@ -58,7 +58,8 @@ final class ReplayCheck {
     for (AcceptedGap gap : context.getTopology().repairs().gaps()) {
       int partition = gap.source().index();
       if (!gap.isSkip()
-          && (gap.affectsAnyTask(group, List.of(task)) || resetsCandidate(context, gap))
+          && ((gap.affectsAnyTask(group, List.of(task)) && mayHideEvents(gap))
+              || resetsCandidate(context, gap))
           && cursors[partition] < gap.toOffset()) {
         throw new PermanentFailureException(
             "the task's saved state ends at offset %d of %s, before a gap that an earlier release has accepted"
@@ -68,6 +69,17 @@ final class ReplayCheck {
             Diagnosis.ofKind(Kind.STATE_PRECEDES_GAP));
       }
     }
+  }
+
+  /**
+   * Returns whether a replay across {@code gap} can succeed and still lack events. A gap for
+   * deleted or unreadable records only permitted its receivers to skip them. No receiver does so
+   * any more, so their source either supplies every record or refuses the replay.
+   */
+  private static boolean mayHideEvents(AcceptedGap gap) {
+    return gap.tasks().isEmpty()
+        ? gap.fromOffset() < gap.toOffset()
+        : gap.cause() != Kind.DELETED && gap.cause() != Kind.UNREADABLE;
   }
 
   private static boolean resetsCandidate(TaskContext context, AcceptedGap gap) {

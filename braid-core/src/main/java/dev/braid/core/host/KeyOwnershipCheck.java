@@ -5,7 +5,6 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.PageRead;
 import dev.braid.state.ResidentTable;
@@ -15,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the first keys of an earlier release's checkpoint belong to the task, because such a
- * checkpoint has no state name. Reading them delays the start by two GETs, so the checkpoint of the
- * directly preceding epoch, which an upgrade restores, is not checked.
+ * checkpoint has no state name. Reading them delays the start by two GETs.
  */
 final class KeyOwnershipCheck {
 
@@ -27,12 +25,7 @@ final class KeyOwnershipCheck {
 
   KeyOwnershipCheck(TaskContext context, TaskStore store) {
     this.context = context;
-    if (context.getId().kind() == TaskKind.SOURCE
-        || store
-            .getRestoredCheckpoint()
-            .map(checkpoint -> MetadataCodec.hasStateName(checkpoint.metadata()))
-            .orElse(true)
-        || store.isRestoredFromPredecessor()) {
+    if (context.getId().kind() == TaskKind.SOURCE || !store.isRestoredWithoutStateName()) {
       return;
     }
     ResidentTable resident = store.getResidentTable();

@@ -47,6 +47,7 @@ final class LoadedTask {
   private final Map<TaskId, Message> earlyMessages = new LinkedHashMap<>();
   private @Nullable Task task;
   private @Nullable KeyOwnershipCheck ownershipCheck;
+  private @Nullable GroupOffsetCheck groupOffsetCheck;
 
   LoadedTask(HostEnvironment environment, TaskContext context, boolean isLoadedAfterFence) {
     this.isLoadedAfterFence = isLoadedAfterFence;
@@ -108,7 +109,10 @@ final class LoadedTask {
   }
 
   long stepStoreWithoutTask(long nowNanos) {
-    return store == null ? Clock.NEVER : store.step(nowNanos);
+    long deadline = store == null ? Clock.NEVER : store.step(nowNanos);
+    return groupOffsetCheck == null
+        ? deadline
+        : Math.min(deadline, groupOffsetCheck.step(nowNanos));
   }
 
   /** The checkpoints of a reused epoch would sort before stored ones, and never be restored. */
@@ -131,6 +135,9 @@ final class LoadedTask {
     if (store != null && loadedTopology.sealsWindows(context.getId()) && !context.isFirstEpoch()) {
       checks.add(store.getBackup()::fenceManifest);
     }
+    if (store != null && GroupOffsetCheck.isRequired(context, store)) {
+      checks.add(this::startGroupOffsetCheck);
+    }
     if (checks.isEmpty()) {
       onResult.accept(true);
     }
@@ -139,7 +146,7 @@ final class LoadedTask {
         isNewest -> {
           results.add(isNewest);
           if (results.size() == checks.size()) {
-            context.handleEvent(() -> onResult.accept(!results.contains(false)));
+            context.handleEvent(() -> finishChecks(!results.contains(false), onResult));
           }
         };
     checks.forEach(check -> check.accept(onCheck));
@@ -212,6 +219,21 @@ final class LoadedTask {
     }
   }
 
+  private void startGroupOffsetCheck(Consumer<Boolean> onResult) {
+    groupOffsetCheck = new GroupOffsetCheck(context, () -> onResult.accept(true));
+    context.requestStep();
+  }
+
+  /**
+   * The group offsets can stem from a checkpoint that followed the load, unless {@code isNewest}.
+   */
+  private void finishChecks(boolean isNewest, Consumer<Boolean> onResult) {
+    if (isNewest && groupOffsetCheck != null) {
+      groupOffsetCheck.checkOffsets();
+    }
+    onResult.accept(isNewest);
+  }
+
   private BackupSpecification.Fallback chooseFallback() {
     if (!isLoadedAfterFence) {
       return BackupSpecification.Fallback.NONE;
@@ -276,11 +298,10 @@ final class LoadedTask {
         + (resetCount == 0 ? "" : "/reset-" + resetCount);
   }
 
-  /** Release 0.4.0 has introduced both state names and positive language versions. */
   private static boolean hasOnlyNamedCheckpoints(JobTopology topology, TaskId id) {
     int view =
         id.kind() == TaskKind.SOURCE ? topology.getGroup(id.stage()).firstView() : id.stage();
-    return topology.plan().views().get(view).languageVersion() > 0;
+    return !topology.plan().views().get(view).isFromReleaseWithoutStateNames();
   }
 
   static StoreSpecification specifyStore(

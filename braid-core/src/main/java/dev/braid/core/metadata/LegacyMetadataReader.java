@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class LegacyMetadataReader {
   static final int LAST_VERSION = 6;
 
-  /** Checkpoints with this metadata version or a later one have a state name. */
-  static final int STATE_NAME_VERSION = 4;
-
   private final ByteReader reader;
   private final int version;
 

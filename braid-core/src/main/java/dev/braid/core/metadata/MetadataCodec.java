@@ -54,9 +54,4 @@ public final class MetadataCodec {
       case SINK -> throw new IllegalArgumentException("a sink task has no checkpoint: " + task);
     };
   }
-
-  /** Returns whether the release that wrote {@code bytes} gave its checkpoints a state name. */
-  public static boolean hasStateName(byte[] bytes) {
-    return bytes[0] >= LegacyMetadataReader.STATE_NAME_VERSION;
-  }
 }

@@ -1,5 +1,6 @@
 package dev.braid.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -72,6 +73,12 @@ public record ViewPlan(
         window,
         languageVersion,
         List.of());
+  }
+
+  /** Release 0.4.0 has introduced both state names and positive language versions. */
+  @JsonIgnore
+  public boolean isFromReleaseWithoutStateNames() {
+    return languageVersion <= 0;
   }
 
   public ViewPlan withLanguageVersion(int newVersion) {

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the checkpointed offsets of a worker's sources to each job's consumer group, for Kafka's
- * lag tools. No task reads them, so a commit needs no lease and may fail.
+ * lag tools. No task resumes from them, so a commit needs no lease and may fail.
  */
 final class OffsetCommitter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetCommitter.class);

@@ -74,6 +74,7 @@ public final class WorkerNode {
   private final KafkaConnectors kafka;
 
   private final BackgroundPool background;
+  private final BackgroundPool groupOffsetPool;
   private final StoreResources storeResources;
   private final MemoryBudget memory = MemoryBudget.forHeap(HEAP_BYTES);
   private final ChunkBudget chunkBudget;
@@ -99,6 +100,7 @@ public final class WorkerNode {
 
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
+    groupOffsetPool = runtime.startPool("group-offsets", 1);
     // One thread stays free for sinks and checkpoints.
     chunkBudget =
         new ChunkBudget(
@@ -188,8 +190,11 @@ public final class WorkerNode {
                     trackedBackground,
                     storeResources),
                 trackedBackground,
-                new ResultTopicGuard(
-                    kafka.createConnectors(loop, this::getClaim), runtime.formatStorage()),
+                new GroupOffsetConnectors(
+                    new ResultTopicGuard(
+                        kafka.createConnectors(loop, this::getClaim), runtime.formatStorage()),
+                    runtime.topics,
+                    groupOffsetPool.bindToLoop(loop)),
                 new ReportForwarder(),
                 memory,
                 chunkBudget,

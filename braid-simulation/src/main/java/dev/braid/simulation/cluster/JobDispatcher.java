@@ -2,6 +2,7 @@ package dev.braid.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.ResultWriter;
@@ -87,6 +88,12 @@ public final class JobDispatcher implements TaskObserver {
       @Override
       public ResultWriter openResultWriter(JobTopology job, TaskId sinkTask) {
         return getConnectors(job).openResultWriter(job, sinkTask);
+      }
+
+      @Override
+      public void requestGroupOffsets(
+          JobTopology job, int viewGroup, Callback<Map<Integer, Long>> callback) {
+        getConnectors(job).requestGroupOffsets(job, viewGroup, callback);
       }
 
       private Connectors getConnectors(JobTopology topology) {

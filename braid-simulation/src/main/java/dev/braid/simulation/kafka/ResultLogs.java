@@ -80,6 +80,20 @@ public final class ResultLogs {
     return lostCount;
   }
 
+  /**
+   * Appends the first row of the last record's key again, as a copy of the store does that has
+   * accepted a loss, and removes that key's other records, as a compaction does.
+   */
+  public void lowerLastRow() {
+    byte[] key = committedRecords.get(committedRecords.size() - 1).key();
+    Predicate<ResultRecord> hasKey = record -> Arrays.equals(record.key(), key);
+    ResultRecord first = committedRecords.stream().filter(hasKey).findFirst().orElseThrow();
+    committedRecords.removeIf(hasKey);
+    int partitionIndex = first.partitionIndex();
+    committedRecords.add(
+        new ResultRecord(partitionIndex, endOffsets[partitionIndex]++, key, first.value()));
+  }
+
   /** Shows all committed records to the listener again. */
   void replayRecords() {
     committedRecords.forEach(this::notifyListener);

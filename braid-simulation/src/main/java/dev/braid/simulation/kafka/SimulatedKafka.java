@@ -3,6 +3,7 @@ package dev.braid.simulation.kafka;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
+import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
@@ -61,6 +62,7 @@ public final class SimulatedKafka {
 
   private @Nullable String newResultTopicId;
   private SourceLayout inputLayout = new SourceLayout(List.of());
+  private Map<Integer, Long> groupOffsets = Map.of();
   private int recreationCount;
   private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
@@ -82,10 +84,16 @@ public final class SimulatedKafka {
   /**
    * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
    * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
-   * targets are task names. A worker's {@code probe} has an empty target.
+   * targets are task names. {@code listGroupOffsets} and a worker's {@code probe} have an empty
+   * target.
    */
   public RemoteService getService() {
     return service;
+  }
+
+  /** Sets the offsets of every consumer group, by source index. No simulated worker commits any. */
+  public void setGroupOffsets(Map<Integer, Long> offsets) {
+    groupOffsets = Map.copyOf(offsets);
   }
 
   public List<InputLog> getInputLogs() {
@@ -220,6 +228,12 @@ public final class SimulatedKafka {
         ResultLogs logs = getResultLogs(job, sinkTask);
         return new SimulatedResultWriter(
             context, SimulatedKafka.this, thread, job.getTaskName(sinkTask), logs);
+      }
+
+      @Override
+      public void requestGroupOffsets(
+          JobTopology job, int viewGroup, Callback<Map<Integer, Long>> callback) {
+        service.sendRequest(thread, "listGroupOffsets", "", () -> groupOffsets, callback);
       }
     };
   }

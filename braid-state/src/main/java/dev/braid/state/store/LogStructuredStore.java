@@ -21,6 +21,7 @@ final class LogStructuredStore implements TaskStore {
   private Optional<ObjectName> newestListedCheckpoint = Optional.empty();
   private Optional<String> damage = Optional.empty();
   private int lastStoredEpoch;
+  private boolean isRestoredWithoutStateName;
   private boolean isClosed;
   private boolean isWritingCheckpoint;
 
@@ -66,6 +67,12 @@ final class LogStructuredStore implements TaskStore {
     return getRestoredCheckpoint()
         .filter(checkpoint -> checkpoint.isLastBefore(context.specification.epoch()))
         .isPresent();
+  }
+
+  @Override
+  public boolean isRestoredWithoutStateName() {
+    getRestored();
+    return isRestoredWithoutStateName;
   }
 
   @Override
@@ -213,6 +220,9 @@ final class LogStructuredStore implements TaskStore {
                         checkpoint.manifest().id(),
                         checkpoint.manifest().metadata(),
                         checkpoint.isNewest()));
+    CheckpointLoader.Checkpoint loadedCheckpoint = loaded.checkpoint();
+    isRestoredWithoutStateName =
+        loadedCheckpoint != null && loadedCheckpoint.manifest().stateName() == null;
     restored = new RestoredStore(context, loaded);
   }
 

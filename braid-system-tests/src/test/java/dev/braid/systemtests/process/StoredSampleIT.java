@@ -26,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,34 @@ class StoredSampleIT {
       if (hasExtendedJob) {
         assertExactExtendedJob(braid, topics);
       }
+    } finally {
+      braid.runCommand("cluster", "down", "--dir", "cluster");
+      broker.stop();
+    }
+  }
+
+  /** Release 0.3.0 recorded no checkpoints in the cluster state, but committed group offsets. */
+  @Test
+  void groupOffsetsStopAnOwnerOfWindowsWhoseObjectsWereDeleted() throws Exception {
+    Path clusterDirectory = directory.toRealPath().resolve("cluster");
+    BraidScript braid = new BraidScript(directory);
+    KafkaBroker broker = StoredSample.unpackSample("da05373", clusterDirectory);
+    TestCluster.deleteDirectory(clusterDirectory.resolve("storage/jobs"));
+    try {
+      broker.start();
+      broker.waitUntilReady();
+      // The recording ended before its group had an offset above 0.
+      new Topics(broker.getAddress().formatHostAndPort())
+          .commitGroupOffset(
+              "braid-extended-e49e62a5671a", new TopicPartition("events", 1), DELETED_OFFSET_COUNT);
+
+      StoredSample.startCluster(braid);
+
+      BraidClient client = LocalCluster.openCluster(clusterDirectory).openClient();
+      Polling.waitUntilAsserted(
+          () ->
+              assertThat(client.getJob("extended").get("failures").toString())
+                  .contains("aggregate-seconds-0", "consumer group shows"));
     } finally {
       braid.runCommand("cluster", "down", "--dir", "cluster");
       broker.stop();
