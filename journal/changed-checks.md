@@ -368,3 +368,8 @@ Two cases failed with another checkpoint schedule. Traces of the captured and re
   owner published without the reset task's 16 events. It now compares reset counts too. The guess that the test had built an impossible state was wrong:
   an earlier release can leave such a checkpoint. That case has since gained a backup after the reset, so `backupAtTheResetOffsetWithoutSlotsIsNeverServed`
   restores one from before it. With the mutation `r14-owner-serves-slots-from-before-a-reset`, its read lacks the same 16 events.
+
+## Hot sets of backups
+
+`LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet` asserted a stop that [no longer happens](bugs/backup-needs-earlier-records.md#pinned-hot-sets).
+`BackupHotSetTest.sourceKeepsTheHotSetsAtTheCursorOfABackup` has the same deletion and restart, and demands exact rows without a repair.

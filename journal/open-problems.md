@@ -265,14 +265,13 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
 - `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink. An expected failure shows the other owners' reads.
-- A seed passes if a version falls after a truncation that its restarted source has not noticed (`UnrecordedLosses`). That also excuses cases in which another task or the result topic has evidence, and nothing limits the number of such seeds. One of 1,500 ended so.
-- `FencingChecker` no longer reports a second load of an epoch if the report has stop progress.
+- A seed passes if a version falls after a truncation of which no running task has evidence (`UnrecordedLosses`), and nothing limits the number of such seeds. The cursor of a surviving partial task, and of an owner that has not published it, is not counted as evidence.
 - `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
 - The tests of `rejected_count` after an upgrade demand null where they demanded the total.
 - `DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` replaces an expected failure, and has no expired window.
 - `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue. Continuing [could lower a read](skips.md#gaps-of-earlier-releases).
 - `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands only that the task does not publish, where it had to fail.
-- `OperationsIT`, `LeakCheck` and `ScriptedJob.runUntilInputIsDeleted` request backups, so they no longer show that the group offsets and the margin advance by themselves.
+- `OperationsIT` and `LeakCheck` request backups. Only the simulation shows that the margin and the offset that workers commit advance by themselves (`RestoreScheduleTest`).
 - `upgrade/second-cluster-displaces-earlier-release --other-secret` accepts a second cluster that has overwritten the cluster state, if it runs no task.
 - With `--replace-after`, which `ScaleRunIT` now passes, P4 excuses one move of each task to a replacement.
 - [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.

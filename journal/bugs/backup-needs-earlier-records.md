@@ -13,7 +13,7 @@ before it, which Kafka had deleted.
 
 **Cost:** A source holds up to 512 more hot sets in memory and in each checkpoint, within the same total of 4,096.
 
-**What remains:** A backup still needs up to 4,095 earlier records if a partition's hot set has changed over 512 times within the
+**What that left:** A backup still needed up to 4,095 earlier records if a partition's hot set has changed over 512 times within the
 retention, or if the source was rebuilt or upgraded after the backup. The repair then names the loss.
 
 Keeping every hot set would let a source's checkpoints grow with the retention. The receiver cannot store them instead: the next
@@ -24,3 +24,33 @@ nothing tells whether a partial task has already counted a record after the back
 512 is a choice. Any bound on a checkpoint's size has such a case, since an input can change its hot set in every block.
 
 **Since the [automatic backups](../backups.md):** The retention margin and the committed group offsets include those records.
+
+## Pinned hot sets
+
+Kafka deletes by time and ignores that margin, so a review kept the issue open. The source now pins the hot sets of each backup's block and of the next.
+Later blocks derive from records after the cursor.
+
+| Case | Rule |
+| --- | --- |
+| The source knows the backup's cursor | Both hot sets stay, in addition to the limits of 512 and 4,096. |
+| The trim offset passes a checkpoint while it is being copied | The status that advances the retained cursor also names the copied one. |
+| The source has restarted, and a receiver is silent | All restored hot sets below the trim offset stay. That offset cannot advance meanwhile, so they are bounded. |
+| The source has discarded the set before it learned the cursor | An idle backfill derives it again, and the source then refreshes its own backup. |
+
+Two simpler designs were rejected without a measurement. Keeping every set since the oldest backup takes up to 146,000 sets for each checkpoint, at a million records a
+second. Deriving every missing set again, without the second rule, would make a busy source reread and back up after each slow copy of any receiver.
+
+**Test:** `BackupHotSetTest`, in which Kafka deletes every record before the cursor. Each rule has a mutation. `specs/hot-sets.pml` has no backups, and so covers none of them.
+
+**Cost:** Up to four more hot sets for each receiver, in memory and in the source's checkpoints. A source that is over a limit visits its receivers at each poll of its offsets. Neither was measured.
+
+## What remains
+
+The last rule takes time, in which Kafka can delete the sample. It applies only after more than 4,096 changes above the trim offset, so while a receiver is far behind or silent.
+
+- The source could not keep that set. It did not know where the receiver would checkpoint, or where a silent one had. Keeping all sets breaks the bound on its memory, and
+  waiting for the receiver stops the keys of all others (P3).
+- Once the sample is deleted too, the set exists nowhere.
+- The backup could wait for the derivation. The task would then have only its previous backup, which needs the same sample or earlier records.
+
+That is a proof only for a silent receiver. A lagging one's replay derives the sets itself, and the source could keep them until that receiver's checkpoints have passed them. That was not built.

@@ -43,4 +43,24 @@ Kafka still deletes the row if no coordinator runs the job when the extension is
 prevents that, and in both cases no process can make one. Writing the row again in advance would repeat its version. The row still exists in the job's state, so the first
 fix restores it. The promises assume that a result topic retains a key's last row.
 
-A later [review](../known-issues-audit.md#open) rejects this proof for a job that no coordinator runs. An unlimited `retention.ms`, with trimming by `DeleteRecords`, would keep the row, and was not tried.
+A [review](../known-issues-audit.md) objected that a coordinator could have acted earlier, with an unlimited `retention.ms` and trimming by `DeleteRecords`. That keeps the row, but
+breaks another promise, and so does any other earlier action.
+
+The manual promises that no tombstone follows an expired window's last row, and that [Kafka deletes that row after the topic's `retention.ms`](../../docs/windows.md#retention). It also promises that
+an operator's value [takes effect](../../docs/kafka.md#result-topics), and is extended only while an unexpired row nears it. Releases before 0.5.0 promised the same, and an operator may rely on it to have data deleted.
+
+Take a healthy job whose topic has an expired window's row, and a later row of a live window. All nodes crash. In one history they never return, as when the machines are discarded.
+In the other they return after an outage of any length, and the live window has not expired, because it lies in the future or its input is a backlog.
+The histories are identical up to the crash, so Braid leaves the same records and settings in both. Only Kafka acts afterwards, and it has one retention for all records of the topic.
+
+| What Braid leaves | First history | Second history |
+| --- | --- | --- |
+| A finite `retention.ms`, however far it is extended | Kafka deletes the expired row. | A long enough outage deletes the live row. |
+| An unlimited `retention.ms`, or the policy `compact` alone | The expired row stays forever, since no node is left to trim it. | The live row stays. |
+| A timestamp in the far future on each row | The same as an unlimited retention, since a row is written while its window is live. | The live row stays. |
+
+Trimming each row as it expires would leave no expired row at the crash, but consumers that lag would lose a window's last row, which the retention is there to keep.
+A longer finite extension changes only the length of the outage that shows the issue.
+
+Braid keeps the promise of deletion, because its breach is permanent, while the live row is written again after the restart. The other choice would also need the permission `Delete`,
+which lets Braid delete the whole topic and which no release has asked for, so stored jobs would keep the issue anyway.

@@ -74,5 +74,6 @@ That proof does not cover a key whose only events since its owner's checkpoint w
 ## The simulation
 
 Random truncations used to remove a checkpointed record or nothing, which hid all of this. They now start at any offset. A lower row still ends the run.
-It counts as the path "run ended by a lower row after an unrecorded input loss", and not as a violation, only if its key has lost events in a truncation at or above the source's `checkpointed_offset`, that source has restarted, and
-it has not failed. One of the 1,500 seeds from -1500 ended that way, after all nodes had crashed.
+It counts as the path "run ended by a lower row after an unrecorded input loss", and not as a violation, only if its key has lost events in a truncation that the source's newest checkpoint does not cover, that source has restarted, and
+it has not failed. No running task may have evidence either (`LossEvidence`): a receiver's checkpoint, a row that an owner has published in its current epoch, or a row in a result topic.
+Before that condition, one of the 1,500 seeds from -1500 ended that way, after all nodes had crashed.

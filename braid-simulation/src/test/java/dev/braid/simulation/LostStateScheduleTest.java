@@ -16,7 +16,6 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.job.TaskMetric;
 import dev.braid.core.repair.RepairPlan;
 import dev.braid.simulation.fault.Damage;
 import java.util.ArrayList;
@@ -115,25 +114,6 @@ class LostStateScheduleTest {
       job.assertKeyStaysUnavailable(SECOND);
       RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
     }
-  }
-
-  /** Kafka deletes records that the retention margin includes. */
-  @Test
-  void taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet() {
-    job = new ScriptedJob(options -> options.maxHotSetCount = 6);
-    alternateHotSets(5);
-    backUpJob();
-    long backupOffset = job.getInputLog().getEndOffset();
-    alternateHotSets(10);
-    assertThat(job.getMetric(SOURCE, TaskMetric.CHECKPOINTED_OFFSET)).isLessThan(backupOffset);
-    job.getInputLog().deleteRecordsBefore(backupOffset);
-    job.restartTasks(SOURCE);
-
-    loseState(job.owner);
-
-    assertStopped(
-        job.owner, Diagnosis.Kind.STATE_LOST, DELETED_INPUT + " that it needs after its backup");
-    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @ParameterizedTest

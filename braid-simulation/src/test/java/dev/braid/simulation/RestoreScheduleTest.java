@@ -243,6 +243,31 @@ class RestoreScheduleTest {
     assertExactResults();
   }
 
+  /** Workers commit {@code CHECKPOINTED_OFFSET} as the offset of the job's consumer group. */
+  @Test
+  void checkpointedOffsetAndMarginAdvanceWithoutARequestedBackup() {
+    long intervalNanos = 20 * SECOND;
+    job = new ScriptedJob(options -> options.backupIntervalNanos = intervalNanos);
+
+    for (int round = 0; round < 3; round++) {
+      alternateHotSets(2);
+      long endOffset = job.getInputLog().getEndOffset();
+      job.runWithLoad(2 * intervalNanos, SECOND / 2);
+
+      assertThat(job.getMetric(SOURCE, TaskMetric.CHECKPOINTED_OFFSET)).isGreaterThan(endOffset);
+      assertThat(job.getMetric(SOURCE, TaskMetric.RETENTION_MARGIN_OFFSETS))
+          .isGreaterThan(endOffset);
+    }
+
+    // An idle job's backups become due too.
+    job.simulation.runFor(4 * intervalNanos);
+    long endOffset = job.getInputLog().getEndOffset();
+    assertThat(job.getMetric(SOURCE, TaskMetric.CHECKPOINTED_OFFSET)).isEqualTo(endOffset);
+    job.getInputLog().deleteRecordsBefore(endOffset);
+    destroyCheckpoints(true, SOURCE, job.owner);
+    assertExactResults();
+  }
+
   @Test
   void completeStopLeavesBackupsThatNeedNoInput() {
     job = new ScriptedJob();

@@ -40,6 +40,12 @@ public interface TaskBackup {
   boolean isCopying();
 
   /**
+   * Returns the checkpoint of the refresh that is in progress. It was the older of the two
+   * confirmed ones when that refresh began.
+   */
+  Optional<CheckpointId> findCopiedCheckpoint();
+
+  /**
    * Returns the time since the start of the last complete refresh, or since the store's restore if
    * the task has no backup.
    */

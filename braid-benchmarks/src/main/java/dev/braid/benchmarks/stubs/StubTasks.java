@@ -239,6 +239,7 @@ final class StubTasks implements LocalTasks {
                 CREDIT_BYTES,
                 /* retainedCursor= */ 0,
                 DeltaStatus.NO_BACKUP,
+                DeltaStatus.NO_BACKUP,
                 /* isRecovering= */ false,
                 /* mayBeTruncated= */ false,
                 /* isRestoring= */ false));

@@ -12,6 +12,8 @@ import dev.braid.base.bytes.ByteWriter;
  *     subscription; both counts wrap around, so only their difference has a meaning
  * @param retainedCursor no later epoch of the receiver will ask for an earlier offset (R3, R11)
  * @param backupCursor the cursor in the receiver's backup, or {@link #NO_BACKUP} (R15)
+ * @param pendingBackupCursor the cursor in the checkpoint that is being copied to the backup if it
+ *     is below {@code retainedCursor}, and otherwise {@link #NO_BACKUP} (R15)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
  * @param mayBeTruncated whether no source has reported {@link TruncationStatus#EXCLUDED} to the
  *     receiver since that head
@@ -24,23 +26,39 @@ public record DeltaStatus(
     int creditBytes,
     long retainedCursor,
     long backupCursor,
+    long pendingBackupCursor,
     boolean isRecovering,
     boolean mayBeTruncated,
     boolean isRestoring)
     implements Payload {
   public static final long NO_BACKUP = -1;
 
+  private static final int RESTORING_FLAG = 1;
+
+  /** Set if {@link #pendingBackupCursor} follows the flags. */
+  private static final int PENDING_BACKUP_FLAG = 2;
+
   public static DeltaStatus readFrom(ByteReader reader) {
+    Subscription subscription = Subscription.readFrom(reader);
+    long cursor = reader.readVarLong();
+    int leaderEpoch = (int) reader.readSignedVarLong();
+    int creditBytes = (int) reader.readVarLong();
+    long retainedCursor = reader.readVarLong();
+    long backupCursor = reader.readSignedVarLong();
+    boolean isRecovering = reader.readBoolean();
+    boolean mayBeTruncated = reader.readBoolean();
+    long flags = reader.readVarLong();
     return new DeltaStatus(
-        Subscription.readFrom(reader),
-        reader.readVarLong(),
-        (int) reader.readSignedVarLong(),
-        (int) reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readSignedVarLong(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean());
+        subscription,
+        cursor,
+        leaderEpoch,
+        creditBytes,
+        retainedCursor,
+        backupCursor,
+        (flags & PENDING_BACKUP_FLAG) != 0 ? reader.readVarLong() : NO_BACKUP,
+        isRecovering,
+        mayBeTruncated,
+        (flags & RESTORING_FLAG) != 0);
   }
 
   @Override
@@ -53,6 +71,11 @@ public record DeltaStatus(
     writer.writeSignedVarLong(backupCursor);
     writer.writeBoolean(isRecovering);
     writer.writeBoolean(mayBeTruncated);
-    writer.writeBoolean(isRestoring);
+    boolean hasPendingBackup = pendingBackupCursor != NO_BACKUP;
+    writer.writeVarLong(
+        (isRestoring ? RESTORING_FLAG : 0) | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0));
+    if (hasPendingBackup) {
+      writer.writeVarLong(pendingBackupCursor);
+    }
   }
 }

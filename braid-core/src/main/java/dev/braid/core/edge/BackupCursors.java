@@ -8,6 +8,7 @@ import dev.braid.core.task.TaskContext;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.TaskBackup;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,11 @@ final class BackupCursors {
   private final int group;
   private @Nullable CheckpointId checkpointId;
   private long[] offsets = new long[0];
+
+  /** The checkpoint that a refresh was copying when the retained cursors last advanced. */
+  private @Nullable CheckpointId pendingCheckpointId;
+
+  private long[] pendingOffsets = new long[0];
 
   BackupCursors(TaskContext context, TaskBackup backup, Cursors cursors, int group) {
     this.context = context;
@@ -53,6 +59,28 @@ final class BackupCursors {
     return partition < offsets.length
         ? offsets[partition]
         : context.getTopology().getGroup(group).startOffsets().get(partition);
+  }
+
+  /**
+   * Call this before the retained cursors advance. A refresh that has begun since the last call
+   * copies the checkpoint that has them.
+   */
+  void recordPendingCursors() {
+    CheckpointId copiedId = backup.findCopiedCheckpoint().orElse(null);
+    if (!Objects.equals(copiedId, pendingCheckpointId)) {
+      pendingCheckpointId = copiedId;
+      pendingOffsets = new long[copiedId == null ? 0 : cursors.size()];
+      Arrays.setAll(pendingOffsets, cursors::getRetained);
+    }
+  }
+
+  /** Returns the {@link DeltaStatus#pendingBackupCursor} of {@code partition}. */
+  long getPendingCursor(int partition) {
+    boolean isPending =
+        partition < pendingOffsets.length
+            && getCursor(partition) < pendingOffsets[partition]
+            && pendingOffsets[partition] < cursors.getRetained(partition);
+    return isPending ? pendingOffsets[partition] : DeltaStatus.NO_BACKUP;
   }
 
   /**

@@ -378,6 +378,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   }
 
   public void handleConfirmation() {
+    backupCursors.recordPendingCursors();
     cursors.confirmCapture();
     subscriptions.sendAllStatuses();
   }
@@ -410,6 +411,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         creditBytes[partition],
         isRestoreVerified || isStopping ? cursors.getRetained(partition) : 0,
         backupCursors.getCursor(partition),
+        backupCursors.getPendingCursor(partition),
         isRecovering(partition),
         uncheckedPartitions.get(partition),
         isRecovering(partition) && isRestoring);

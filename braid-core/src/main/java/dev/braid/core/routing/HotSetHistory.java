@@ -16,7 +16,7 @@ public final class HotSetHistory {
   /** The entry at which a gap begins. It is the only one without views. */
   private static final HotSet GAP = new HotSet(new long[0][]);
 
-  /** Bounds what the hot sets that only a backup needs add to each checkpoint of a source. */
+  /** Bounds the hot sets below the trim offset that no backup's cursor pins. */
   private static final int MAX_BACKUP_SET_COUNT = 512;
 
   private final NavigableMap<Long, HotSet> setsByFirstBlock;
@@ -81,6 +81,12 @@ public final class HotSetHistory {
         .clear();
   }
 
+  /** Returns whether no hot set from {@code startBlock} on is missing or due to be discarded. */
+  public boolean isCompleteAndWithinLimits(long startBlock, int maxSetCount) {
+    return setsByFirstBlock.size() <= Math.min(maxSetCount, MAX_BACKUP_SET_COUNT)
+        && findMissingBlock(startBlock).isEmpty();
+  }
+
   /**
    * Discards the hot sets before {@code startBlock}, and the oldest beyond about {@code
    * maxSetCount}. Those of each given block and the next one stay, because Kafka may have deleted
@@ -88,32 +94,58 @@ public final class HotSetHistory {
    *
    * @param startBlock the block of Kafka's first record, from which a backup may be replayed
    * @param trimBlock the first block that a replay from a retained checkpoint may need
+   * @param pinned the blocks whose hot sets stay in addition to {@code maxSetCount}
    */
-  public void trimSets(long startBlock, long trimBlock, int maxSetCount) {
+  public void trimSets(long startBlock, long trimBlock, int maxSetCount, PinnedBlocks pinned) {
     discardBefore(startBlock);
+    // A gap can follow each pinned hot set.
+    int pinnedEntryCount =
+        setsByFirstBlock.headMap(pinned.prefixEndBlock()).size() + 2 * pinned.blocks().size();
+    int maxEntryCount = maxSetCount + pinnedEntryCount;
     int excessCount =
         Math.max(
-            setsByFirstBlock.size() - maxSetCount,
-            setsByFirstBlock.headMap(trimBlock).size() - MAX_BACKUP_SET_COUNT);
-    removeSets(startBlock, trimBlock, excessCount);
-    removeSets(trimBlock, Long.MAX_VALUE, setsByFirstBlock.size() - maxSetCount);
+            setsByFirstBlock.size() - maxEntryCount,
+            setsByFirstBlock.headMap(trimBlock).size() - MAX_BACKUP_SET_COUNT - pinnedEntryCount);
+    removeSets(startBlock, trimBlock, excessCount, pinned);
+    removeSets(trimBlock, Long.MAX_VALUE, setsByFirstBlock.size() - maxEntryCount, pinned);
   }
 
   /**
    * Removes up to {@code setCount} entries, oldest first. The hot sets of {@code firstBlock}, the
-   * next block and {@code lastBlock} stay.
+   * next block, {@code lastBlock} and the {@code pinned} blocks stay.
    */
-  private void removeSets(long firstBlock, long lastBlock, int setCount) {
+  private void removeSets(long firstBlock, long lastBlock, int setCount, PinnedBlocks pinned) {
     Long gapBlock = setsByFirstBlock.higherKey(firstBlock + 1);
     long keptBlock = Objects.requireNonNullElse(setsByFirstBlock.floorKey(lastBlock), firstBlock);
-    for (int removedCount = 0; gapBlock != null && removedCount < setCount; removedCount++) {
+    int removedCount = 0;
+    while (gapBlock != null && removedCount < setCount) {
       Long nextBlock = setsByFirstBlock.higherKey(gapBlock);
       if (nextBlock == null || nextBlock >= keptBlock) {
         return;
       }
-      setsByFirstBlock.remove(nextBlock);
-      setsByFirstBlock.put(gapBlock, GAP);
+      if (isPinned(gapBlock, pinned) || isPinned(nextBlock, pinned)) {
+        gapBlock = nextBlock;
+      } else {
+        setsByFirstBlock.remove(nextBlock);
+        setsByFirstBlock.put(gapBlock, GAP);
+        removedCount++;
+      }
     }
+  }
+
+  private boolean isPinned(long entryBlock, PinnedBlocks pinned) {
+    long endBlock =
+        Objects.requireNonNullElse(setsByFirstBlock.higherKey(entryBlock), Long.MAX_VALUE);
+    return hasHotSet(entryBlock) && pinned.overlapsRange(entryBlock, endBlock);
+  }
+
+  /** Adds the hot set of {@code block}, which must be missing. */
+  public void insertHotSet(long block, HotSet hotSet) {
+    if (hasHotSet(block)) {
+      throw new IllegalStateException("the hot set of block " + block + " is not missing");
+    }
+    setsByFirstBlock.put(block, hotSet);
+    setsByFirstBlock.putIfAbsent(block + 1, GAP);
   }
 
   void append(long block, HotSet hotSet) {

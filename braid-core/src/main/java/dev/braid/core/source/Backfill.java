@@ -13,6 +13,7 @@ import dev.braid.core.task.TaskContext;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -41,13 +42,17 @@ final class Backfill {
     final long fromOffset;
     long toOffset;
 
+    /** Whether the piece serves only a requested hot set. */
+    final boolean isSampleOnly;
+
     /** Whether the gap in the buffer continues at {@code toOffset}. */
     boolean hasSuccessor;
 
     @Nullable List<DeltaBatch> batches;
     long memoryBytes;
 
-    Piece(long fromOffset, long toOffset, boolean hasSuccessor) {
+    Piece(long fromOffset, long toOffset, boolean hasSuccessor, boolean isSampleOnly) {
+      this.isSampleOnly = isSampleOnly;
       this.fromOffset = fromOffset;
       this.toOffset = toOffset;
       this.hasSuccessor = hasSuccessor;
@@ -82,6 +87,11 @@ final class Backfill {
 
   /** Whether the reader's last piece was for restoring receivers only. */
   private boolean isReadingForRebuild;
+
+  /** The blocks whose missing hot sets the backfill derives while no receiver needs it. */
+  private final ArrayDeque<Long> requestedBlocks = new ArrayDeque<>(0);
+
+  private Runnable onHotSetInserted = () -> {};
 
   private int permitCount;
   private long refillNanos;
@@ -131,6 +141,18 @@ final class Backfill {
     return hotSets.findFirstNeededOffset(sender.getTrimOffset());
   }
 
+  /**
+   * Replaces the {@code blocks} whose hot sets are to return to the history before Kafka deletes
+   * their samples (R15). {@code onInserted} runs after each one.
+   */
+  void requestHotSets(Collection<Long> blocks, long logStartOffset, Runnable onInserted) {
+    onHotSetInserted = onInserted;
+    requestedBlocks.clear();
+    blocks.stream()
+        .filter(block -> hotSets.isDerivationNeeded(block, logStartOffset))
+        .forEach(requestedBlocks::add);
+  }
+
   long step(long nowNanos) {
     long deadlineNanos = pieces.isEmpty() ? maybeStartPiece(nowNanos) : Clock.NEVER;
     readAhead();
@@ -169,11 +191,30 @@ final class Backfill {
       return Clock.NEVER;
     }
     if (receivers.findNextBehind(0) < 0 || nowNanos >= pieceExpiryNanos) {
+      if (!requestedBlocks.isEmpty() && sender.isStarted()) {
+        return deriveRequestedHotSet(nowNanos);
+      }
       close();
     }
     return Math.min(
         isRecoveryAwaitingCredit() ? pieceExpiryNanos : Clock.NEVER,
         nowNanos < refillNanos ? refillNanos : Clock.NEVER);
+  }
+
+  /** Reads a piece of the first requested block's sample. Returns the time of the next step. */
+  private long deriveRequestedHotSet(long nowNanos) {
+    long blockOffset =
+        requestedBlocks.getFirst() * context.getTopology().hotKeyPolicy().blockSize();
+    if (hotSets.tryInsertHotSet(blockOffset)) {
+      requestedBlocks.removeFirst();
+      onHotSetInserted.run();
+      return nowNanos;
+    }
+    if (tryReservePiece()) {
+      // The next request omits a block whose sample Kafka has deleted.
+      readRange(blockOffset, blockOffset, false, failure -> requestedBlocks.removeFirst());
+    }
+    return nowNanos + context.getSettings().retryIntervalNanos();
   }
 
   /** An open reader would fetch and discard all records from the rebuild up to {@code offset}. */
@@ -302,11 +343,20 @@ final class Backfill {
   /** Returns whether a piece has started. */
   private boolean readPiece(
       long fromOffset, boolean isWaitedFor, Consumer<PermanentFailureException> onReadFailure) {
-    long readOffset = hotSets.findReadOffset(fromOffset);
     long gapEnd =
         Math.min(
             hotSets.findPieceLimit(fromOffset),
             buffer.findNextBatchStart(fromOffset, sender.getEndOffset()));
+    return readRange(fromOffset, gapEnd, isWaitedFor, onReadFailure);
+  }
+
+  /** If {@code gapEnd} is {@code fromOffset}, this reads only the sample of that offset's block. */
+  private boolean readRange(
+      long fromOffset,
+      long gapEnd,
+      boolean isWaitedFor,
+      Consumer<PermanentFailureException> onReadFailure) {
+    long readOffset = hotSets.findReadOffset(fromOffset);
     long endOffset = Math.min(gapEnd, gaps.skipOmitted(fromOffset) + maxPieceOffsets);
     List<RecordBatch> records;
     try {
@@ -322,7 +372,8 @@ final class Backfill {
     long toOffset = Math.min(records.get(records.size() - 1).toOffset(), endOffset);
     derivePiece(
         records,
-        new Piece(fromOffset, toOffset, fromOffset < toOffset && toOffset < gapEnd),
+        new Piece(
+            fromOffset, toOffset, fromOffset < toOffset && toOffset < gapEnd, gapEnd == fromOffset),
         isWaitedFor);
     return true;
   }
@@ -389,6 +440,9 @@ final class Backfill {
         piece != null && piece.batches != null;
         piece = pieces.peek()) {
       pieces.remove();
+      if (piece.isSampleOnly) {
+        continue;
+      }
       pieceFromOffset = piece.fromOffset;
       pieceToOffset = piece.toOffset;
       pieceExpiryNanos = context.getNanos() + context.getSettings().activityTimeoutNanos();

@@ -106,6 +106,32 @@ final class BackfillHotSets {
     return offset;
   }
 
+  /** Returns whether the hot set of {@code block} is missing, and Kafka has its sample. */
+  boolean isDerivationNeeded(long block, long logStartOffset) {
+    long blockOffset = block * policy.blockSize();
+    return !history.hasHotSet(block)
+        && gaps.skipUnsplit(blockOffset) == blockOffset
+        && getSampleOffset(block) >= logStartOffset;
+  }
+
+  /**
+   * Adds the missing hot set of the block that begins at {@code blockOffset} to the history, if
+   * that takes no further record. No piece may be in progress.
+   */
+  boolean tryInsertHotSet(long blockOffset) {
+    if (findReadOffset(blockOffset) < blockOffset) {
+      return false;
+    }
+    long block = blockOffset / policy.blockSize();
+    // The job's first blocks have no sample, and so no hot key.
+    PartitionObserver observer =
+        detector != null && getSampleOffset(block) < blockOffset
+            ? detector
+            : new PartitionObserver(topology, partition, blockOffset);
+    history.insertHotSet(block, observer.getHistory().getHotSet(block));
+    return true;
+  }
+
   /** Returns whether a piece can start at {@code offset} without the detector. */
   boolean isInHistory(long offset) {
     return history.hasHotSet(offset / policy.blockSize());

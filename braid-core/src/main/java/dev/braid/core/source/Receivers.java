@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -54,6 +55,9 @@ final class Receivers {
   private final long[] retainedCursors;
   private final long[] backupCursors;
 
+  /** The highest {@link DeltaStatus#pendingBackupCursor}. Its copy can outlive its epoch. */
+  private final long[] pendingBackupCursors;
+
   // These three wrap around, and are only subtracted.
   private final int[] sentBytes;
   private final int[] creditBytes;
@@ -72,6 +76,8 @@ final class Receivers {
     this.retainedCursors = new long[index.size()];
     this.backupCursors = new long[index.size()];
     Arrays.fill(backupCursors, UNKNOWN_CURSOR);
+    this.pendingBackupCursors = new long[index.size()];
+    Arrays.fill(pendingBackupCursors, DeltaStatus.NO_BACKUP);
     this.sentBytes = new int[index.size()];
     this.creditBytes = new int[index.size()];
     this.heardMillis = new int[index.size()];
@@ -92,6 +98,8 @@ final class Receivers {
       return -1;
     }
     backupCursors[receiver] = status.backupCursor();
+    pendingBackupCursors[receiver] =
+        Math.max(pendingBackupCursors[receiver], status.pendingBackupCursor());
     if (match == Subscribers.Match.NEW) {
       subscribedAggregateCount += !wasSubscribed && index.isAggregate(receiver) ? 1 : 0;
       cursors[receiver] = status.cursor();
@@ -160,6 +168,16 @@ final class Receivers {
     return Arrays.stream(backupCursors).anyMatch(cursor -> cursor == UNKNOWN_CURSOR)
         ? Optional.empty()
         : Optional.of(Arrays.stream(backupCursors));
+  }
+
+  /** Returns the known cursors of the backups and of their replacements that are being copied. */
+  LongStream streamRestorableCursors() {
+    LongStream pendingCursors =
+        IntStream.range(0, size())
+            .filter(receiver -> pendingBackupCursors[receiver] > backupCursors[receiver])
+            .mapToLong(receiver -> pendingBackupCursors[receiver]);
+    return LongStream.concat(Arrays.stream(backupCursors), pendingCursors)
+        .filter(cursor -> cursor >= 0);
   }
 
   /**

@@ -6,12 +6,15 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.metadata.SourceOffsets;
+import dev.braid.core.routing.PinnedBlocks;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.TaskBackup;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +23,39 @@ import org.jspecify.annotations.Nullable;
 final class SourceBackup {
   private final TaskContext context;
   private final TaskBackup backup;
+  private final long restoredTrimBlock;
   private @Nullable CheckpointId checkpointId;
   private long position = DeltaStatus.NO_BACKUP;
   private long trimBlock = -1;
 
-  SourceBackup(TaskContext context, TaskBackup backup) {
+  SourceBackup(TaskContext context, TaskBackup backup, long restoredTrimOffset) {
     this.context = context;
     this.backup = backup;
+    this.restoredTrimBlock = restoredTrimOffset / context.getTopology().hotKeyPolicy().blockSize();
+  }
+
+  /**
+   * Returns the block of each backup's cursor and the next one, whose hot sets derive from records
+   * before that cursor. Until every receiver has named its backup, any restored hot set below the
+   * trim offset may be one of those.
+   */
+  PinnedBlocks findPinnedBlocks(Receivers receivers) {
+    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
+    NavigableSet<Long> blocks = new TreeSet<>();
+    receivers
+        .streamRestorableCursors()
+        .forEach(
+            cursor -> {
+              blocks.add(cursor / blockSize);
+              blocks.add(cursor / blockSize + 1);
+            });
+    return new PinnedBlocks(
+        receivers.streamBackupCursors().isPresent() ? 0 : restoredTrimBlock + 2, blocks);
+  }
+
+  /** Saves the source's current state in both checkpoints and in its backup. */
+  void requestFreshBackup() {
+    backup.requestFreshBackup();
   }
 
   /** Returns whether the backup has both values of the retained checkpoints, or asks for that. */
@@ -74,7 +103,7 @@ final class SourceBackup {
     long cursor = cursors.get().map(resolveOffset).reduce(Long.MAX_VALUE, Math::min);
     int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     long block = cursor / blockSize;
-    // The source may discard the hot set of any other block, and derives it from the previous one.
+    // For any other block, the source may have to derive the hot set again from the previous one.
     boolean keepsHotSet = block == trimBlock && block == currentTrimBlock;
     long replayOffset = keepsHotSet ? cursor : Math.max(startOffset, (block - 1) * blockSize);
     // The source keeps the hot sets whose samples Kafka has already deleted.

@@ -24,6 +24,8 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.metadata.SourceOffsets;
+import dev.braid.core.routing.HotSetHistory;
+import dev.braid.core.routing.PinnedBlocks;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
@@ -151,7 +153,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.overdueRelease = new OverdueRelease(store, emitLimit);
     this.ruleSwitch = new RuleSwitch(context, onSwitchProposal);
     this.checkpointer = new Checkpointer(context, store, this);
-    this.backup = new SourceBackup(context, store.getBackup());
+    this.backup = new SourceBackup(context, store.getBackup(), offsets.trimOffset());
     this.receivers = new Receivers(context, leaderEpochs);
     this.input =
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
@@ -682,18 +684,26 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
-    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
-    long firstReplayableOffset = Math.max(sender.getTrimOffset(), offsets.startOffset());
-    observer
-        .getHistory()
-        .trimSets(
-            offsets.startOffset() / blockSize,
-            firstReplayableOffset / blockSize,
-            context.getSettings().maxHotSetCount());
+    maintainHotSets(offsets.startOffset());
     if (offsets.partitionCount()
         > context.getTopology().countTopicPartitions(context.getId().index())) {
       onPartitionsAdded.accept(offsets.partitionCount());
     }
+  }
+
+  /** Bounds the history of hot sets, and derives those again that a backup needs (R8, R15). */
+  private void maintainHotSets(long logStartOffset) {
+    HotSetHistory history = observer.getHistory();
+    int blockSize = context.getTopology().hotKeyPolicy().blockSize();
+    int maxSetCount = context.getSettings().maxHotSetCount();
+    long startBlock = logStartOffset / blockSize;
+    // Finding the pinned blocks visits every receiver.
+    PinnedBlocks pinned =
+        history.isCompleteAndWithinLimits(startBlock, maxSetCount)
+            ? PinnedBlocks.NONE
+            : backup.findPinnedBlocks(receivers);
+    history.trimSets(startBlock, Math.max(startBlock, getTrimBlock()), maxSetCount, pinned);
+    backfill.requestHotSets(pinned.blocks(), logStartOffset, backup::requestFreshBackup);
   }
 
   private void updateTruncationStatus() {

@@ -2,6 +2,7 @@ package dev.braid.simulation.checker;
 
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R6, which P2 rests on: an epoch is loaded once, writes nothing before it starts, and never holds
@@ -25,15 +27,20 @@ public final class FencingChecker {
 
   private record Holder(WorkerLoop loop, Lease lease) {}
 
+  private record LastReport(WorkerLoop loop, TaskState state, StopProgress stopProgress) {}
+
   private final Set<Epoch> loadedEpochs = new HashSet<>();
+  private final Map<Epoch, LastReport> lastReports = new HashMap<>();
   private final Map<Epoch, Holder> activeEpochs = new LinkedHashMap<>();
   private final Map<String, Integer> highestStartedEpochs = new HashMap<>();
 
   public void checkReport(String storagePrefix, WorkerLoop loop, TaskReport report) {
     Epoch epoch = new Epoch(storagePrefix, report.epoch());
+    LastReport previous =
+        lastReports.put(epoch, new LastReport(loop, report.state(), report.stopProgress()));
     switch (report.state()) {
       case RESTORING -> {
-        if (!loadedEpochs.add(epoch) && report.stopProgress().equals(StopProgress.NONE)) {
+        if (!loadedEpochs.add(epoch) && !continuesLoad(previous, loop, report)) {
           throw new Violation(FencingChecker.class, epoch + " is loaded a second time");
         }
       }
@@ -51,6 +58,16 @@ public final class FencingChecker {
         }
       }
     }
+  }
+
+  /** A task that copies another job's state reports a stop's progress during its only load. */
+  private static boolean continuesLoad(
+      @Nullable LastReport previous, WorkerLoop loop, TaskReport report) {
+    return previous != null
+        && previous.loop().equals(loop)
+        && previous.state() == TaskState.RESTORING
+        && !report.stopProgress().equals(StopProgress.NONE)
+        && !report.stopProgress().equals(previous.stopProgress());
   }
 
   /** Call this at intervals too, since a lease that has lapsed can resume. */

@@ -76,6 +76,25 @@ public final class ForwardOnlyChecker {
         : rows.observationsByVersion.lastKey();
   }
 
+  /** Returns whether any client has seen a row of {@code key} with one of {@code events}. */
+  public boolean hasPublishedAny(KeyHistory key, BitSet events) {
+    return containsAny(key, getHighestVersion(key), events);
+  }
+
+  /** Like {@link #hasPublishedAny}, for the rows in a result topic. */
+  public boolean hasCommittedAny(KeyHistory key, BitSet events) {
+    PublishedRows rows = rowsByKey.get(key);
+    return rows != null
+        && rows.resultVersionsBySink.values().stream()
+            .anyMatch(version -> containsAny(key, version, events));
+  }
+
+  private boolean containsAny(KeyHistory key, long version, BitSet events) {
+    PublishedRows rows = rowsByKey.get(key);
+    Observation observation = rows == null ? null : rows.observationsByVersion.get(version);
+    return observation != null && observation.row().events().intersects(events);
+  }
+
   private static void checkSuperset(Observation later, @Nullable Observation earlier) {
     if (earlier == null) {
       return;

@@ -8,12 +8,12 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * The truncations of the input at or above their source's checkpointed offset. If that source
- * restarts too, P2 cannot hold for the keys that have lost events. See
- * journal/bugs/input-truncation-lowers-versions.md.
+ * The truncations of the input that their source's newest checkpoint does not reveal. If that
+ * source restarts too, and no running task has evidence, P2 cannot hold for the keys that have lost
+ * events. See journal/bugs/input-truncation-lowers-versions.md.
  */
 public final class UnrecordedLosses {
-  private record Loss(Set<KeyHistory> keys, BooleanSupplier isUnnoticedAfterRestart) {}
+  private record Loss(Set<KeyHistory> keys, BooleanSupplier isUndetectable) {}
 
   private final List<Loss> losses = new ArrayList<>();
 
@@ -25,17 +25,17 @@ public final class UnrecordedLosses {
   /**
    * Declares that {@code keys} have lost such events.
    *
-   * @param isUnnoticedAfterRestart whether the source's epoch from before the truncation has ended,
-   *     and its current one has not failed
+   * @param isUndetectable whether the source's epoch from before the truncation has ended, its
+   *     current one has not failed, and no running task has evidence of the loss
    */
-  public void addLoss(Set<KeyHistory> keys, BooleanSupplier isUnnoticedAfterRestart) {
-    losses.add(new Loss(keys, isUnnoticedAfterRestart));
+  public void addLoss(Set<KeyHistory> keys, BooleanSupplier isUndetectable) {
+    losses.add(new Loss(keys, isUndetectable));
   }
 
-  boolean affectsKey(KeyHistory key) {
+  /** Returns whether a lower row of {@code key} is currently excused. */
+  public boolean affectsKey(KeyHistory key) {
     return losses.stream()
-        .anyMatch(
-            loss -> loss.keys().contains(key) && loss.isUnnoticedAfterRestart().getAsBoolean());
+        .anyMatch(loss -> loss.keys().contains(key) && loss.isUndetectable().getAsBoolean());
   }
 
   /** Runs {@code check} of an affected key. Its violation still ends the run. */

@@ -1,19 +1,13 @@
 package dev.braid.simulation.fault;
 
-import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.BackupOperator;
 import dev.braid.simulation.Simulation;
-import dev.braid.simulation.cluster.TaskRegistry;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.SeededRandom;
-import dev.braid.simulation.workload.InputEvent;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The faults after which a task needs a repair. */
@@ -61,7 +55,7 @@ public enum Damage {
           log.makeUnreadable(
               offset, (int) Math.min(log.getEndOffset(), offset + 1L + random.nextInt(20)));
       case TRUNCATE_PARTITION -> {
-        maybeRecordLoss(simulation, partition, offset);
+        LossEvidence.declareTruncation(simulation, partition, offset);
         truncatePartition(simulation, partition, offset);
       }
       case RECREATE_INPUT_TOPIC -> {
@@ -106,28 +100,6 @@ public enum Damage {
     simulation.getCheckers().getTaskFailure().expectRepairs();
     CheckpointFaults.destroyCheckpoints(simulation, task, deletesObjects);
     simulation.getFaults().restartTask(task, 0);
-  }
-
-  /** Tells the checkers of a truncation at {@code offset} that no checkpoint need reveal. */
-  private static void maybeRecordLoss(Simulation simulation, int partition, int offset) {
-    TaskId source = TaskId.ofSource(partition);
-    TaskRegistry tasks = simulation.getTasks();
-    if (offset < simulation.getMonitor().getMetric(source, TaskMetric.CHECKPOINTED_OFFSET)) {
-      return;
-    }
-    int runningEpoch = tasks.isRunning(source) ? tasks.getEpoch(source) : 0;
-    Predicate<InputEvent> isLost =
-        event -> event.getPartition() == partition && event.getOffset() >= offset;
-    simulation
-        .getCheckers()
-        .getUnrecordedLosses()
-        .addLoss(
-            simulation.getProducer().getKeys().stream()
-                .filter(key -> !key.selectEvents(isLost).isEmpty())
-                .collect(Collectors.toSet()),
-            () ->
-                tasks.getEpoch(source) > runningEpoch
-                    && tasks.getInstance(source).state() != TaskState.FAILED);
   }
 
   private void loseAnyState(Simulation simulation, SeededRandom random) {

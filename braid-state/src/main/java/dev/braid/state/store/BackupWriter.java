@@ -65,7 +65,7 @@ final class BackupWriter implements TaskBackup {
   private long verificationSequence = NO_REQUEST;
 
   private long capturedSequence;
-  private boolean isCopying;
+  private @Nullable CheckpointId copiedId;
   private long retryNanos = Long.MIN_VALUE;
   private long scrubIndex;
 
@@ -125,7 +125,12 @@ final class BackupWriter implements TaskBackup {
 
   @Override
   public boolean isCopying() {
-    return isCopying && context.findFailingBackupRequest().isEmpty();
+    return copiedId != null && context.findFailingBackupRequest().isEmpty();
+  }
+
+  @Override
+  public Optional<CheckpointId> findCopiedCheckpoint() {
+    return Optional.ofNullable(copiedId);
   }
 
   @Override
@@ -168,7 +173,7 @@ final class BackupWriter implements TaskBackup {
 
   /** Starts a refresh if one is due, and returns the time of the next call. */
   long step(long nowNanos) {
-    if (isCopying) {
+    if (copiedId != null) {
       return Clock.NEVER;
     }
     if (nowNanos < retryNanos) {
@@ -212,7 +217,7 @@ final class BackupWriter implements TaskBackup {
     }
 
     void start() {
-      isCopying = true;
+      copiedId = source.id();
       collector.pinObjects(source.collectObjects());
       register.verifyManifest(() -> context.listObjects(prefix, this::copyObjects));
     }
@@ -312,7 +317,7 @@ final class BackupWriter implements TaskBackup {
     }
 
     private void finish() {
-      isCopying = false;
+      copiedId = null;
       collector.pinObjects(Set.of());
     }
   }
