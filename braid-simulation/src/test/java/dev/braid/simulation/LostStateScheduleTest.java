@@ -376,12 +376,4 @@ class LostStateScheduleTest {
     job.produceKeyEvents(5 * BLOCK_SIZE);
     job.simulation.runFor(5 * SECOND);
   }
-
-  private void alternateHotSets(int roundCount) {
-    for (int round = 0; round < roundCount; round++) {
-      job.produceKeyEvents(BLOCK_SIZE);
-      job.produceColdEvents(0, BLOCK_SIZE);
-    }
-    job.simulation.runFor(5 * SECOND);
-  }
 }
