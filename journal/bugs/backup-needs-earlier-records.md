@@ -53,4 +53,12 @@ The last rule takes time, in which Kafka can delete the sample. It applies only 
 - Once the sample is deleted too, the set exists nowhere.
 - The backup could wait for the derivation. The task would then have only its previous backup, which needs the same sample or earlier records.
 
-That is a proof only for a silent receiver. A lagging one's replay derives the sets itself, and the source could keep them until that receiver's checkpoints have passed them. That was not built.
+A lagging receiver's replay derives the sets itself, so the source could keep them until that receiver's checkpoints have passed them. That does not close the case either.
+
+| Design | History in which the restore still fails |
+| --- | --- |
+| Keep the derived sets, and send the records at once | The receiver checkpoints and backs up at a cursor. The source crashes before its own checkpoint, and Kafka deletes the sample before its successor has read it. The same happens without a crash if over 4,096 further changes precede the receiver's next status. |
+| Save each derived set before sending its block | The store refuses the source's writes for a while, so the replay waits, and Kafka deletes the receiver's next record. Today that replay stays ahead of the deletion and ends exactly. This design would lose input without any damaged checkpoint. |
+
+Every design either sends a block before its set is durable or waits, so it has one of those two histories. The first design would only shorten the time in which a deletion matters.
+All these histories need a receiver that replays within two blocks of Kafka's first record. There, a backup that was taken two blocks earlier fails under any design, and backups are 15 minutes apart.
