@@ -30,6 +30,7 @@ public final class ReadClient {
   private final SeededRandom random;
   private final IdentityJob job;
   private boolean readsAfterRecovery = true;
+  private boolean readsRandomKeys = true;
 
   ReadClient(Simulation simulation, IdentityJob job) {
     this.simulation = simulation;
@@ -105,6 +106,11 @@ public final class ReadClient {
     readsAfterRecovery = false;
   }
 
+  /** Disables the reads of {@link #startReading}, for a script that counts its own packets. */
+  void disableRandomReads() {
+    readsRandomKeys = false;
+  }
+
   /** Reads all keys of an owner that has just recovered, which is when a row could go back. */
   void readOwnedKeys(WorkerLoop loop, TaskId owner) {
     KeyRouter router = new KeyRouter(simulation.getTopology());
@@ -120,7 +126,7 @@ public final class ReadClient {
   /** Starts to read random keys through random workers, paused and cut-off ones too. */
   public void startReading() {
     List<KeyHistory> keys = simulation.getProducer().getKeys();
-    if (!keys.isEmpty()) {
+    if (readsRandomKeys && !keys.isEmpty()) {
       List<KeyHistory> drawn = Stream.generate(() -> drawKey(keys)).limit(4).toList();
       KeyHistory first = drawn.get(0);
       long timeoutNanos = random.chooseInt(50, 50, 300, 2500) * MILLISECOND;

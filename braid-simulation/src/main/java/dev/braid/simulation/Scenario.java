@@ -57,7 +57,7 @@ public record Scenario(
         new NodeLimits(
             drawControlSettings(random, isTimed),
             drawCoordinatorSettings(random, isTimed),
-            drawTaskSettings(random, isTimed),
+            drawTaskSettings(seed, random, isTimed),
             drawStoreSettings(random, isTimed)
                 .withBackupInterval(
                     BACKUP_INTERVAL_SECONDS.get(
@@ -126,7 +126,7 @@ public record Scenario(
         random.drawChance(0.4));
   }
 
-  private static TaskSettings drawTaskSettings(SeededRandom random, boolean isTimed) {
+  private static TaskSettings drawTaskSettings(long seed, SeededRandom random, boolean isTimed) {
     TaskSettings defaults = TaskSettings.DEFAULT;
     return new TaskSettings(
         random.chooseInt(10, 10, 50) * MILLISECOND,
@@ -145,7 +145,8 @@ public record Scenario(
         random.chooseInt(100, 1000, 5000) * MILLISECOND,
         defaults.crashHoldNanos(),
         random.chooseInt(1, 2, 5, defaults.spillRowCount()),
-        random.chooseInt(3, defaults.maxHotSetCount()));
+        random.chooseInt(3, defaults.maxHotSetCount()),
+        seed % 2 == 0 ? defaults.maxDirectReadWorkerCount() : 0);
   }
 
   private static StoreSettings drawStoreSettings(SeededRandom random, boolean isTimed) {

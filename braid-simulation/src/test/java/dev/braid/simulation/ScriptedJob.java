@@ -79,6 +79,7 @@ final class ScriptedJob {
     int maxFrameBytes = TaskSettings.DEFAULT.maxFrameBytes();
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
     int maxHotSetCount = TaskSettings.DEFAULT.maxHotSetCount();
+    int maxDirectReadWorkerCount = TaskSettings.DEFAULT.maxDirectReadWorkerCount();
     double maxClockDrift;
     boolean startsWithoutSink;
 
@@ -482,7 +483,8 @@ final class ScriptedJob {
                 task.refillDelayNanos(),
                 task.crashHoldNanos(),
                 options.spillRowCount,
-                options.maxHotSetCount),
+                options.maxHotSetCount,
+                options.maxDirectReadWorkerCount),
             options.store.withBackupInterval(options.backupIntervalNanos),
             options.bufferBudgetBytes);
     JobShape job =

@@ -18,6 +18,7 @@ import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageRouter;
 import dev.braid.core.read.ReadProbe;
+import dev.braid.core.read.ReadRelay;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadRouter;
@@ -49,6 +50,7 @@ public final class TaskHost {
   private final Outbox outbox;
   private final LoopServices services;
   private final ReadRouter reads;
+  private final ReadRelay relay;
   private final PageRouter pages;
   private final Int2ObjectOpenHashMap<JobPlacement> jobs = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
@@ -91,7 +93,9 @@ public final class TaskHost {
             outbox,
             environment.inbox(),
             jobs::get,
-            environment.memory().getPool(MemoryArea.REQUESTS));
+            environment.memory().getPool(MemoryArea.REQUESTS),
+            environment.settings().maxDirectReadWorkerCount());
+    this.relay = new ReadRelay(environment.endpoint(), environment.network());
     this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);
   }
 
@@ -104,6 +108,7 @@ public final class TaskHost {
     }
     jobs.clear();
     assignment.jobs().forEach(job -> jobs.put(job.getTopology().id(), job));
+    reads.handlePlacementChange();
     startedEpochs.keySet().removeIf(key -> !jobs.containsKey((int) (key >>> 32)));
     Long2IntOpenHashMap assignedEpochs = new Long2IntOpenHashMap();
     assignment
@@ -165,8 +170,9 @@ public final class TaskHost {
       outbox.flush(environment.network());
     }
     hasReadMessages = false;
-    reads.completeAnsweredReads();
     Clock clock = environment.clock();
+    long relayNanos = relay.step(clock.getNanos());
+    reads.completeAnsweredReads();
     boolean hasLease = hasLease();
     long deadline =
         hasLease || runners.isEmpty()
@@ -180,6 +186,7 @@ public final class TaskHost {
     deadline = Math.min(deadline, earlyLoads.step());
     deadline = Math.min(deadline, reads.step(nowNanos));
     deadline = Math.min(deadline, pages.step(nowNanos));
+    deadline = Math.min(deadline, relayNanos);
     if (!outbox.isEmpty()) {
       if (hasLease()) {
         outbox.flush(environment.network());
@@ -279,6 +286,9 @@ public final class TaskHost {
   }
 
   private void handleMessage(Message message) {
+    if (relay.maybeForwardMessage(message)) {
+      return;
+    }
     MessageType type = message.header().type();
     TaskRunner runner = runners.get(packKey(message.header().jobId(), message.target()));
     hasReadMessages |= type.isRowQuery();
@@ -292,7 +302,7 @@ public final class TaskHost {
       ReadServer.answerProbe(outbox, message);
     } else if (type == MessageType.READ_PROBE_REPLY) {
       ReadProbe probe = ReadProbe.readFrom(message.payload());
-      reads.handleProbeReply(message.origin(), message.header().sender(), probe);
+      reads.handleProbeReply(message, probe);
       pages.handleProbeReply(message.origin(), probe);
     } else if (type.isRowQuery() && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);

@@ -69,6 +69,8 @@ public final class PageRouter {
         new PendingQueries(
             outbox,
             abandonedQueries,
+            // An export needs one connection at a time, and its pages would load a relay's network.
+            new RelaySelector(outbox.getOrigin().address()),
             new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
             readId);
     query.addQuery(0, new PageQuery(readId, request.fromHash(), request.maxRowCount()));
@@ -87,7 +89,7 @@ public final class PageRouter {
     abandonedQueries.handleProbeReply(origin, probe);
     PendingPage read = reads.get(probe.readId());
     if (read != null) {
-      read.query.handleProbeReply(probe, clock.getNanos());
+      read.query.handleProbeReply(probe, /* relay= */ null, clock.getNanos());
     }
   }
 
@@ -101,7 +103,7 @@ public final class PageRouter {
       PendingPage read = reads.get(readId);
       if (nowNanos >= read.endNanos || read.request.isEvicted().getAsBoolean()) {
         reads.remove(readId);
-        read.query.abandonQueries(nowNanos);
+        read.query.abandonQueries(nowNanos, nowNanos);
         read.onResult.accept(Optional.empty());
         continue;
       }

@@ -22,7 +22,7 @@ final class PendingRead {
    * A query without a reply is followed by a probe after this time. The first query may outlast a
    * shorter timeout.
    */
-  private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * On a busy event loop, a query to a local owner and its reply can each wait in the inbox for
@@ -135,7 +135,7 @@ final class PendingRead {
     queriesByOwner.forEach(
         (owner, queries) -> {
           if (!responsiveOwners.contains(owner)) {
-            queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2);
+            queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2, nowNanos);
           }
         });
   }

@@ -14,6 +14,8 @@ import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The asking side of reads on one event loop. It sends each key to its owner, and asks again for
  * the unavailable ones until the timeout. Any reply to a read was computed after the read began,
- * under the owner's lease, so versions never decrease for a reader (P2).
+ * under the owner's lease, so versions never decrease for a reader (P2). That holds whichever
+ * {@link ReadRelay} it has passed.
  */
 public final class ReadRouter {
   private static final int MAX_QUERY_KEYS = 1024;
@@ -40,6 +43,8 @@ public final class ReadRouter {
   private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final Clock clock;
+  private final RandomGenerator random;
+  private final int maxDirectWorkerCount;
   private final Outbox outbox;
   private final Consumer<Runnable> inbox;
   private final MemoryPool memory;
@@ -47,6 +52,11 @@ public final class ReadRouter {
   private final AbandonedQueries abandonedQueries = new AbandonedQueries();
   private final Long2ObjectLinkedOpenHashMap<PendingRead> reads =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  private final Long2ObjectOpenHashMap<RelaySelector> relaysByView = new Long2ObjectOpenHashMap<>();
+
+  /** Only a view that is read pays for a change of the placement. */
+  private final LongOpenHashSet viewsWithCurrentRelays = new LongOpenHashSet();
 
   private final Queue<PendingRead> answeredReads = new ArrayDeque<>();
 
@@ -64,8 +74,11 @@ public final class ReadRouter {
       Outbox outbox,
       Consumer<Runnable> inbox,
       IntFunction<@Nullable JobPlacement> jobs,
-      MemoryPool memory) {
+      MemoryPool memory,
+      int maxDirectWorkerCount) {
     this.memory = memory;
+    this.random = random;
+    this.maxDirectWorkerCount = maxDirectWorkerCount;
     this.clock = clock;
     this.outbox = outbox;
     this.inbox = inbox;
@@ -96,13 +109,30 @@ public final class ReadRouter {
     }
   }
 
-  public void handleProbeReply(Endpoint origin, TaskId owner, ReadProbe probe) {
-    abandonedQueries.handleProbeReply(origin, probe);
+  public void handleProbeReply(Message message, ReadProbe probe) {
+    TaskId owner = message.header().sender();
+    Endpoint relayedSender = RelayHeader.findSender(message);
+    Endpoint relay = relayedSender == null ? null : message.origin();
+    long nowNanos = clock.getNanos();
+    abandonedQueries.handleProbeReply(
+        relayedSender == null ? message.origin() : relayedSender, probe);
+    RelaySelector relays = relaysByView.get(packView(message.header().jobId(), owner.stage()));
+    if (relay != null
+        && relays != null
+        && nowNanos - probe.sendNanos() < PendingRead.REPLY_TIMEOUT_NANOS) {
+      relays.preferRelay(relay);
+    }
     PendingRead read = reads.get(probe.readId());
     PendingQueries queries = read == null ? null : read.getQueriesByOwner().get(owner);
     if (queries != null) {
-      queries.handleProbeReply(probe, clock.getNanos());
+      queries.handleProbeReply(probe, relay, nowNanos);
     }
+  }
+
+  /** Must follow each change of the jobs' placements. */
+  public void handlePlacementChange() {
+    relaysByView.keySet().removeIf(view -> jobs.apply((int) (view >>> 32)) == null);
+    viewsWithCurrentRelays.clear();
   }
 
   /** Runs the callbacks that {@link #handleReply} deferred, because they write to sockets. */
@@ -166,7 +196,8 @@ public final class ReadRouter {
     JobPlacement job = jobs.apply(read.getRequest().jobId());
     long nowNanos = clock.getNanos();
     if (job != null) {
-      read.getQueriesByOwner().putAll(createQueries(readId, read, job));
+      RelaySelector relays = getRelays(job, read.getRequest().view());
+      read.getQueriesByOwner().putAll(createQueries(readId, read, job, relays));
       read.getQueriesByOwner()
           .forEach(
               (owner, queries) -> queries.sendQueriesOrProbe(job.getEndpoint(owner), nowNanos));
@@ -176,9 +207,24 @@ public final class ReadRouter {
     read.startReplyTimeout(nowNanos);
   }
 
+  private RelaySelector getRelays(JobPlacement job, int view) {
+    long key = packView(job.getTopology().id(), view);
+    RelaySelector relays =
+        relaysByView.computeIfAbsent(
+            key, absent -> new RelaySelector(outbox.getOrigin().address()));
+    if (viewsWithCurrentRelays.add(key)) {
+      relays.updateRelays(job, view, maxDirectWorkerCount, random);
+    }
+    return relays;
+  }
+
+  private static long packView(int jobId, int view) {
+    return (long) jobId << 32 | view;
+  }
+
   /** Creates the queries for the unavailable keys of the owners that have no pending query. */
   private Map<TaskId, PendingQueries> createQueries(
-      long readId, PendingRead read, JobPlacement job) {
+      long readId, PendingRead read, JobPlacement job, RelaySelector relays) {
     ReadRequest request = read.getRequest();
     KeyRouter router = new KeyRouter(job.getTopology());
     Map<TaskId, IntList> indexesByOwner = new LinkedHashMap<>();
@@ -196,17 +242,22 @@ public final class ReadRouter {
     }
     Map<TaskId, PendingQueries> queriesByOwner = new LinkedHashMap<>();
     indexesByOwner.forEach(
-        (owner, indexes) -> queriesByOwner.put(owner, splitKeys(readId, request, owner, indexes)));
+        (owner, indexes) ->
+            queriesByOwner.put(owner, splitKeys(readId, request, owner, indexes, relays)));
     return queriesByOwner;
   }
 
   private PendingQueries splitKeys(
-      long readId, ReadRequest request, TaskId owner, IntList indexes) {
+      long readId, ReadRequest request, TaskId owner, IntList indexes, RelaySelector relays) {
     MessageType type =
         request.hasWindowSubsets() ? MessageType.WINDOW_QUERY : MessageType.READ_QUERY;
     PendingQueries queries =
         new PendingQueries(
-            outbox, abandonedQueries, new MessageHeader(type, request.jobId(), owner), readId);
+            outbox,
+            abandonedQueries,
+            relays,
+            new MessageHeader(type, request.jobId(), owner),
+            readId);
     for (int position = 0; position < indexes.size(); ) {
       ReadQuery query = new ReadQuery(readId, new IntArrayList(), new ArrayList<>());
       int keyBytes = 0;

@@ -5,6 +5,7 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.channel.Payload;
+import dev.braid.core.job.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -43,6 +44,11 @@ public final class ReadServer {
 
   private static void sendReply(Outbox outbox, Message request, MessageType type, Payload reply) {
     MessageHeader header = new MessageHeader(type, request.header().jobId(), request.target());
-    outbox.addMessage(request.origin(), header, request.header().sender(), reply);
+    Endpoint reader = RelayHeader.findSender(request);
+    outbox.addMessage(
+        request.origin(),
+        reader == null ? header : RelayHeader.addDestination(header, reader),
+        request.header().sender(),
+        reply);
   }
 }

@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
  *     while its sink is stalled or memory is short
  * @param maxHotSetCount a source forgets the hot sets beyond this many, and a backfill derives them
  *     again (R8)
+ * @param maxDirectReadWorkerCount a cluster with more workers reads through relays
  */
 public record TaskSettings(
     long flushIntervalNanos,
@@ -47,7 +48,8 @@ public record TaskSettings(
     long refillDelayNanos,
     long crashHoldNanos,
     int spillRowCount,
-    int maxHotSetCount) {
+    int maxHotSetCount,
+    int maxDirectReadWorkerCount) {
 
   public static final TaskSettings DEFAULT =
       new TaskSettings(
@@ -67,7 +69,8 @@ public record TaskSettings(
           /* refillDelayNanos= */ TimeUnit.SECONDS.toNanos(5),
           /* crashHoldNanos= */ TimeUnit.SECONDS.toNanos(1),
           /* spillRowCount= */ 65_536,
-          /* maxHotSetCount= */ 4096);
+          /* maxHotSetCount= */ 4096,
+          /* maxDirectReadWorkerCount= */ 32);
 
   /** Returns the time without a record after which a partition holds back no expiry (R13). */
   public long getIdleTimeoutNanos() {
@@ -105,7 +108,8 @@ public record TaskSettings(
         DEFAULT.refillDelayNanos,
         DEFAULT.crashHoldNanos,
         DEFAULT.spillRowCount,
-        DEFAULT.maxHotSetCount);
+        DEFAULT.maxHotSetCount,
+        DEFAULT.maxDirectReadWorkerCount);
   }
 
   /** Returns the size of the records at which a chunk or a piece of a backfill ends. */

@@ -373,6 +373,12 @@ public final class WorkerNode {
       return taskLoops.deliverPacket(stream, packet);
     }
 
+    /** Exports and moved tasks leave connections behind, which would add up to a full mesh. */
+    @Override
+    public Duration getIdleTimeout() {
+      return Duration.ofMinutes(1);
+    }
+
     @Override
     public MemoryPool getQueuePool() {
       return memory.getPool(MemoryArea.PACKETS);

@@ -41,6 +41,10 @@ final class PeerLink {
   private @Nullable Connection dialedConnection;
 
   private boolean isBackingOff;
+
+  /** Whether neither a packet nor an echo has passed since {@link #closeIfIdle}. */
+  private boolean isIdle;
+
   private long handshakeTimeoutMillis = Connection.FIRST_HANDSHAKE_TIMEOUT_MILLIS;
 
   /** Whether a peer has named {@link #address} as its own, so that it is no alias of another. */
@@ -73,6 +77,7 @@ final class PeerLink {
   /** Handles bytes from the peer. {@code frame} is null unless they complete one. */
   void handleInput(@Nullable Frame frame) {
     hasReceipt.lazySet(true);
+    isIdle = false;
     if (frame != null && frame.isPacket()) {
       hasPackets.lazySet(true);
       transport.receiveFrame(address, frame);
@@ -117,6 +122,14 @@ final class PeerLink {
       throw new FormatException(
           "the address " + address + " leads to the node " + advertisedAddress);
     }
+  }
+
+  /** Closes the connections if no packet or echo has passed since the previous call. */
+  void closeIfIdle() {
+    if (isIdle && queue.isEmpty()) {
+      List.copyOf(connections).forEach(connection -> connection.getChannel().close());
+    }
+    isIdle = true;
   }
 
   boolean isUnused() {
@@ -166,6 +179,7 @@ final class PeerLink {
     if (queue.isEmpty()) {
       return;
     }
+    isIdle = false;
     Connection connection = findLiveConnection();
     if (connection != null) {
       writeBatch(connection);

@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -50,6 +51,15 @@ public final class Transport {
             SWEEP_INTERVAL_SECONDS,
             SWEEP_INTERVAL_SECONDS,
             TimeUnit.SECONDS);
+    Duration idleTimeout = owner.getIdleTimeout();
+    if (idleTimeout != null) {
+      loop.getIoLoop()
+          .scheduleWithFixedDelay(
+              () -> links.values().forEach(PeerLink::closeIfIdle),
+              idleTimeout.toMillis(),
+              idleTimeout.toMillis(),
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Takes the connections that peers open to {@code acceptor}. */

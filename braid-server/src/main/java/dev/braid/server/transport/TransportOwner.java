@@ -1,6 +1,7 @@
 package dev.braid.server.transport;
 
 import dev.braid.base.memory.MemoryPool;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Transport} needs from its node. Every call is on the transport's loop. */
@@ -28,6 +29,14 @@ public interface TransportOwner {
 
   /** The peer's last connection has closed, or there is none and an attempt to connect failed. */
   default void handleDisconnect(String address) {}
+
+  /**
+   * Returns the time without a packet or an echo after which a peer's connections are closed, or
+   * null if they stay open. The actual time is up to twice as long.
+   */
+  default @Nullable Duration getIdleTimeout() {
+    return null;
+  }
 
   /** Returns the memory that the send queues share, or null if only their own limits apply. */
   default @Nullable MemoryPool getQueuePool() {

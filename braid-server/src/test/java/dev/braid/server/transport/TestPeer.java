@@ -7,6 +7,7 @@ import dev.braid.server.security.NodeTls;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,12 +28,20 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   private final EventLoop loop = EventLoop.start("peer", SystemClock.INSTANCE);
   private final CompletableFuture<Void> resumption = new CompletableFuture<>();
   private final String scope;
+  private final Duration idleTimeout;
 
   TestPeer(String scope, int requestedPort, NodeTls tls) throws IOException {
     this(scope, "127.0.0.1", requestedPort, tls);
   }
 
   TestPeer(String scope, String advertisedHost, int requestedPort, NodeTls tls) throws IOException {
+    this(scope, advertisedHost, requestedPort, tls, null);
+  }
+
+  TestPeer(
+      String scope, String advertisedHost, int requestedPort, NodeTls tls, Duration idleTimeout)
+      throws IOException {
+    this.idleTimeout = idleTimeout;
     this.scope = scope;
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, requestedPort));
@@ -100,6 +109,11 @@ final class TestPeer implements TransportOwner, AutoCloseable {
   @Override
   public void handleDisconnect(String peerAddress) {
     disconnects.add(peerAddress);
+  }
+
+  @Override
+  public Duration getIdleTimeout() {
+    return idleTimeout;
   }
 
   @Override

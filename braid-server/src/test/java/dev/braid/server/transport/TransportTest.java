@@ -10,6 +10,7 @@ import dev.braid.server.security.TestSecrets;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -99,6 +100,23 @@ class TransportTest {
         .containsExactly(
             List.of(receiver.address, false, true), List.of(receiver.address, true, true));
     assertThat(receiver.received).isEmpty();
+  }
+
+  @Test
+  void connectionIsClosedOnlyOnceIdleAndIsOpenedAgainOnDemand() throws Exception {
+    try (TestPeer closer = new TestPeer("cluster", "127.0.0.1", 0, tls, Duration.ofSeconds(1))) {
+      for (long endNanos = System.nanoTime() + Duration.ofMillis(2500).toNanos();
+          System.nanoTime() < endNanos; ) {
+        sender.transport.sendPacket(closer.address, 1, new byte[1]);
+        closer.received.take();
+      }
+      assertThat(sender.disconnects).isEmpty();
+
+      assertThat(sender.disconnects.take()).isEqualTo(closer.address);
+
+      sender.transport.sendPacket(closer.address, 2, new byte[1]);
+      assertThat(closer.received.take().stream()).isEqualTo(2);
+    }
   }
 
   @Test
