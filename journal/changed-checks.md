@@ -237,7 +237,7 @@ that it kept its bound, and that it fails only because there are 50 sentinel ids
 `FetchedRecordsTest.sizeIncludesTheBlockBufferOfLz4` required a buffer of 4 MiB as its precondition, which [the fix](bugs/lz4-blocks-exhaust-heap.md) no longer allocates. As
 `requestsNoUnaccountedBlockBufferForLz4` it keeps the assertion that was expected to fail, and still fails without the fix.
 
-`StopOutcomeIT.cancellationDoesNotWaitForAnotherJobsKafka` waited until all threads for topic checks were inside a check. A healthy Kafka now has
+`BlockedTopicCheckIT.cancellationDoesNotWaitForAnotherJobsKafka` waited until all threads for topic checks were inside a check. A healthy Kafka now has
 [its own thread](bugs/periodic-requests-wait-for-other-jobs-kafka.md), so it waits until as many threads as coordinators have been inside a check for 3 s. Its assertions are unchanged.
 
 ## Shared rejections after an upgrade

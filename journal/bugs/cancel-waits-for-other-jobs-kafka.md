@@ -9,7 +9,7 @@ The timeout of 30 s applied only when an attempt had failed, and not while one w
 
 **Fix:** The whole check runs in the pool for stops, and the timeout covers a pending attempt.
 
-**Test:** `StopOutcomeIT.cancellationDoesNotWaitForAnotherJobsKafka`, `CancelScheduleTest.checkForDeletedRecordsTimesOutWhileAnAttemptIsPending`, and
+**Test:** `BlockedTopicCheckIT.cancellationDoesNotWaitForAnotherJobsKafka`, `CancelScheduleTest.checkForDeletedRecordsTimesOutWhileAnAttemptIsPending`, and
 `reproductions/upgrade/cancel-waits-for-other-jobs-kafka`.
 
 **Cost:** A check that would have succeeded after more than 30 s now gives `has_delivered_rows: false`.

@@ -40,6 +40,6 @@ upgrade, with all four owners asking for a repair. It was undone, because it sto
 retained checkpoints of all receivers covered. So an owner of a view from before 0.4.0 that has neither a checkpoint nor a record now reads its group's offsets after its fence
 (`GroupOffsetCheck`), and stops if one is above the start. No source overwrites them meanwhile, because a commit needs the backup cursors of all receivers.
 No other task sends that request. The test is `DeletionAtUpgradeTest.groupOffsetsKeepAnExpiredWindowFromReturning`.
-`StoredSampleIT.groupOffsetsStopAnOwnerOfWindowsWhoseObjectsWereDeleted` runs it on real processes. Its first version failed, because the short recording of 0.3.0 has committed only the offset 0. It now commits one itself.
+`StoredFormats3And4IT.groupOffsetsStopAnOwnerOfWindowsWhoseObjectsWereDeleted` runs it on real processes. Its first version failed, because the short recording of 0.3.0 has committed only the offset 0. It now commits one itself.
 
 Kafka removes the offsets of a group without members after `offsets.retention.minutes`, and refuses them without a permission on the group. History A then equals history B again.

@@ -8,6 +8,6 @@
 
 **Fix:** An exiting worker ends the periodic round, and commits each job on its own thread. A job waits only for its own earlier commit, which could otherwise overwrite the last one.
 
-**Test:** `StopOutcomeIT.lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka`.
+**Test:** `GroupOffsetCommitIT.lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka`.
 
 **Cost:** An exiting worker has one more thread for each job, for the duration of its commit. Periodic commits have [their own fix](periodic-requests-wait-for-other-jobs-kafka.md).

@@ -9,7 +9,7 @@ was down, a healthy job committed no offsets for a minute.
 
 **Fix:** Both run a separate round for each set of Kafka addresses, through `KeyedExecutor`. A thread for each job would have opened as many admin clients at once.
 
-**Test:** `StopOutcomeIT.periodicTopicCheckDoesNotWaitForAnotherJobsKafka` and `periodicCommitOfOffsetsDoesNotWaitForOtherJobsKafka`.
+**Test:** `BlockedTopicCheckIT.periodicTopicCheckDoesNotWaitForAnotherJobsKafka` and `GroupOffsetCommitIT.periodicCommitOfOffsetsDoesNotWaitForOtherJobsKafka`.
 
 **Cost:** A node has one more thread for each set of addresses. A round that outlasts its interval is followed by the next without a pause.
 

@@ -9,7 +9,7 @@
 
 **Fix.** An owner reads such a checkpoint as one in which every row is unconfirmed (`StoredSinkEdge`). The sink compares the rows with its whole partitions, and writes the missing ones.
 
-**Test.** `StoredSinkEdgeTest`, and the script. `StoredSampleIT` and `ResultTopicUpgradeIT` run such checkpoints on real processes.
+**Test.** `StoredSinkEdgeTest`, and the script. `StoredFormats1And2IT` and `ResultTopicUpgradeIT` run such checkpoints on real processes.
 
 **Cost.** An upgrade from the first two releases reads each result topic once. Changed rows and expiry wait for that. In a view with a retention,
 [exports and reads of sealed windows](topic-comparison-blocks-exports.md) wait too. This entry first claimed that no HTTP read waits.

@@ -9,7 +9,7 @@
 **Fix.** The switch is the end offset itself, and a range ends there. A block's hot set follows the rules of its first offset, so stored
 switches mean what they did.
 
-**Test.** `RuleSwitchScheduleTest` and `StoredSampleIT` expect the exact offset. `specs/rule-switch.pml` fails if a range crosses the
+**Test.** `RuleSwitchScheduleTest` and `StoredFormats1And2IT` expect the exact offset. `specs/rule-switch.pml` fails if a range crosses the
 switch.
 
 **Cost.** After the upgrade each source waits at once for one write of the cluster's state. Records that arrive before the source has

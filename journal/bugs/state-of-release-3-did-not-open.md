@@ -10,7 +10,7 @@ format version 3, because that version was taken for unreleased. A reader then e
 **Fix.** The cluster state, the checkpoint metadata and the wire formats are at version 4. Each of those fields has a cautious default for
 version 3: all earlier input is marked, no range is settled, and one forgotten stamp applies to all owners.
 
-**Test.** `StoredSampleIT` resumes a cluster directory that da05373 wrote. `UpgradeIT` starts from da05373 on JDK 17, and from f62751a on
+**Test.** `StoredFormats3And4IT` resumes a cluster directory that da05373 wrote. `UpgradeIT` starts from da05373 on JDK 17, and from f62751a on
 JDK 25.
 
 **Cost.** One byte in the checkpoint of a partial task.

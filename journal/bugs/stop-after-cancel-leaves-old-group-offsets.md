@@ -10,6 +10,6 @@ last commit, so the stop of a cluster with running jobs left old offsets too.
 **Fix:** After complete final checkpoints all views have the same offsets, so the limit no longer applies. A worker commits when the cancellation ends, and again before it
 exits after a cancellation or with the cluster.
 
-**Test:** `StopOutcomeIT.exitingWorkersCommitTheFinalOffsetsOfAJobWithAnAddedView`, and `reproductions/upgrade/stop-after-cancel-leaves-old-group-offsets`.
+**Test:** `GroupOffsetCommitIT.exitingWorkersCommitTheFinalOffsetsOfAJobWithAnAddedView`, and `reproductions/upgrade/stop-after-cancel-leaves-old-group-offsets`.
 
 **Cost:** Such a worker exits up to 3 s later if Kafka does not answer. It then logs a warning, and its exit code stays the same.
