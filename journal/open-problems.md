@@ -233,7 +233,7 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 
 - A job's start and a rack's loss still [lapse leases](coordinator-threads.md#what-went-wrong) in the stub cluster on 4 saturated cores, perhaps because the stubs share their loops. A control step of over 1 s stops grants.
 - A status takes 0.5 to 1.4 s with 2,000 workers, because it polls them all.
-- In one run with 272 stub workers, three coordinators and TLS, **548 tasks restarted without a fault**. The cause is unknown, and 2,000 workers have not run with TLS.
+- 2,000 stub workers have not run with TLS.
 - When leases lapsed during a start, the few workers with a lease [got 997 tasks each](cheap-scale-tests.md#2000-stubs-on-four-cores). That was not checked again after starts were paced.
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.

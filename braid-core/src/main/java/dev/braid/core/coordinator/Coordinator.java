@@ -558,7 +558,7 @@ public final class Coordinator {
   }
 
   private void recordHeartbeat(Heartbeat heartbeat, boolean isGranted, long arrivalNanos) {
-    detector.recordHeartbeat(heartbeat.session(), heartbeat.health().isStarved(), arrivalNanos);
+    detector.recordHeartbeat(heartbeat.session(), heartbeat.health(), arrivalNanos);
     planner.recordHealth(heartbeat, getClusterState());
     detector.recordLeaseStatus(heartbeat.session(), isGranted, heartbeat.lease().wasValid());
   }

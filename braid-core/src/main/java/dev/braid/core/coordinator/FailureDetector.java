@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.TaskPlacement;
@@ -51,6 +52,10 @@ final class FailureDetector {
     long lastHeartbeatNanos = NO_HEARTBEAT;
     long lastArrivalNanos;
     long stalledNanosAtHeartbeat;
+
+    /** Until then, a gap in its heartbeats or a lapse for lack of CPU time counts as a stall. */
+    long stallEndNanos = Long.MIN_VALUE;
+
     long peerContactNanos = NO_HEARTBEAT;
     boolean isDisconnected;
     boolean hasHadLease;
@@ -133,13 +138,13 @@ final class FailureDetector {
   }
 
   /** The time since {@code arrivalNanos} is no part of a gap, and no part of a silence. */
-  void recordHeartbeat(int sessionId, boolean isStarved, long arrivalNanos) {
+  void recordHeartbeat(int sessionId, WorkerHealth health, long arrivalNanos) {
     long now = recordContact(arrivalNanos);
     Liveness liveness = sessions.get(sessionId);
     if (liveness != null) {
       recordGap(liveness, arrivalNanos);
       liveness.lastArrivalNanos = arrivalNanos;
-      liveness.timeout.recordHeartbeat(isStarved, now);
+      liveness.timeout.recordHeartbeat(health, now);
       liveness.stalledNanosAtHeartbeat = stalledNanos;
       liveness.firstHeartbeatNanos = Math.min(liveness.firstHeartbeatNanos, now);
       liveness.lastHeartbeatNanos = now;
@@ -154,6 +159,9 @@ final class FailureDetector {
     if (isGranted && liveness != null) {
       liveness.hasHadLease |= hadLease;
       lapses.recordGrantedHeartbeat(sessionId, hadLease, clock.getNanos());
+      if (!hadLease && liveness.timeout.lacksCpuTime()) {
+        recordStall(liveness);
+      }
     } else {
       lapses.resetLapse(sessionId);
     }
@@ -246,6 +254,23 @@ final class FailureDetector {
         .filter(each -> !isUnreachable(each, now) && isUnreachable(each, now + durationNanos))
         .map(liveness -> liveness.session)
         .toList();
+  }
+
+  /** Returns the number of sessions that may be in a stall, or have just returned from one. */
+  long countStalledSessions() {
+    long now = clock.getNanos();
+    return sessions.values().stream()
+        .filter(liveness -> now < liveness.stallEndNanos || mayBeStalled(liveness, now))
+        .count();
+  }
+
+  /**
+   * Returns whether the session is connected and within the longest timeout, but is silent or too
+   * short of CPU time to keep its lease.
+   */
+  boolean mayBeStalled(int sessionId) {
+    Liveness liveness = sessions.get(sessionId);
+    return liveness != null && mayBeStalled(liveness, clock.getNanos());
   }
 
   /** Returns the next time at which a silence reaches its timeout. */
@@ -349,6 +374,23 @@ final class FailureDetector {
         && lapses.measureLapseNanos(liveness.session.id()) >= getReconnectTimeoutNanos();
   }
 
+  private boolean mayBeStalled(Liveness liveness, long now) {
+    long silenceNanos = now - liveness.lastHeartbeatNanos;
+    return isObserved(liveness)
+        && !liveness.isDisconnected
+        && silenceNanos < settings.getMaxSuspicionTimeoutNanos()
+        && (silenceNanos >= getMinStallNanos()
+            || (liveness.timeout.lacksCpuTime() && hasTasksWithoutLease(liveness)));
+  }
+
+  private void recordStall(Liveness liveness) {
+    liveness.stallEndNanos = clock.getNanos() + settings.getMaxSuspicionTimeoutNanos();
+  }
+
+  private long getMinStallNanos() {
+    return 3 * settings.heartbeatIntervalNanos();
+  }
+
   private long getReconnectTimeoutNanos() {
     return Math.max(settings.suspicionTimeoutNanos(), settings.joinSettleNanos());
   }
@@ -363,6 +405,9 @@ final class FailureDetector {
     if (isObserved(liveness)) {
       long gapNanos = arrivalNanos - liveness.lastArrivalNanos;
       gaps.recordGap(gapNanos);
+      if (gapNanos >= getMinStallNanos() && gapNanos < settings.getMaxSuspicionTimeoutNanos()) {
+        recordStall(liveness);
+      }
       liveness.timeout.recordGap(gapNanos, clock.getNanos());
     }
   }

@@ -40,9 +40,6 @@ final class MovePlanner {
   private static final int MAX_URGENT_MOVES_PER_CHANGE = 256;
   private static final int MAX_STANDBYS_PER_CHANGE = 256;
 
-  /** A task leaves an impaired worker unless it would saturate every other. */
-  private static final double MAX_URGENT_UTILIZATION = 1;
-
   /** While workers keep failing, a replacement waits for this part of the rebalancing delay. */
   private static final int CHURN_DELAY_DIVISOR = 6;
 
@@ -279,8 +276,7 @@ final class MovePlanner {
                       impairedSessionIds.contains(task.session())
                           && !task.isMoving()
                           && round.dependencies().canLeaveImpairedWorker(task),
-                  MAX_URGENT_MOVES_PER_CHANGE,
-                  MAX_URGENT_UTILIZATION),
+                  MAX_URGENT_MOVES_PER_CHANGE),
           Successor.Phase.HANDOVER);
     }
   }

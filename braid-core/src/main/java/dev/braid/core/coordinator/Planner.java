@@ -114,6 +114,7 @@ final class Planner {
 
   void recordHealth(ControlMessage.Heartbeat heartbeat, ClusterState state) {
     health.recordHeartbeat(heartbeat, state);
+    loads.recordSaturation(heartbeat.session(), heartbeat.health().isSaturated());
   }
 
   boolean isQuarantined(int sessionId) {

@@ -43,6 +43,10 @@ final class RevocationThrottle {
     usedTokens = Math.min(capacity, usedTokens + revokedCount);
   }
 
+  int getCapacity() {
+    return capacity;
+  }
+
   int countAvailableTokens() {
     refillTokens();
     return (int) (capacity - usedTokens);

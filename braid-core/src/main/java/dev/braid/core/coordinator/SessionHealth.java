@@ -6,6 +6,7 @@ import dev.braid.core.health.WorkerHealth.Admission;
 import dev.braid.core.health.WorkerHealth.SilentPeer;
 import dev.braid.core.health.WorkerThread;
 import dev.braid.core.placement.ClusterState;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -23,7 +24,15 @@ final class SessionHealth {
   /** The heartbeat interval plus one retransmission timeout exceeds this. */
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
+  /** A peak counts for one to two such periods. */
+  private static final long PEAK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final List<Symptom> SYMPTOMS = List.of(Symptom.values());
+
   final int id;
+  private int[] peaks = new int[SYMPTOMS.size()];
+  private int[] previousPeaks = peaks;
+  private long peakPeriodEndNanos = Long.MIN_VALUE;
   private WorkerHealth health = WorkerHealth.NORMAL;
   private long sendNanos = Long.MIN_VALUE;
   private long arrivalNanos;
@@ -53,6 +62,7 @@ final class SessionHealth {
       steadySinceNanos = nowNanos;
     }
     health = heartbeat.health();
+    recordPeaks(nowNanos);
     if (health.isStarved(WorkerThread.KAFKA)) {
       lastStarvedNanos = nowNanos;
     }
@@ -62,6 +72,11 @@ final class SessionHealth {
 
   WorkerHealth getHealth() {
     return health;
+  }
+
+  int getPeak(Symptom symptom) {
+    int index = SYMPTOMS.indexOf(symptom);
+    return Math.max(peaks[index], previousPeaks[index]);
   }
 
   boolean isRecent(long nowNanos) {
@@ -94,6 +109,17 @@ final class SessionHealth {
     return (Symptom.isAnyPresent(health) ? 1 : 0)
         + (nowNanos - lastHealingNanos < UNSTABLE_NANOS ? 1 : 0)
         + (nowNanos - lastGapNanos < UNSTABLE_NANOS ? 1 : 0);
+  }
+
+  private void recordPeaks(long nowNanos) {
+    if (nowNanos >= peakPeriodEndNanos) {
+      peakPeriodEndNanos = nowNanos + PEAK_PERIOD_NANOS;
+      previousPeaks = peaks;
+      peaks = new int[SYMPTOMS.size()];
+    }
+    for (int index = 0; index < peaks.length; index++) {
+      peaks[index] = Math.max(peaks[index], SYMPTOMS.get(index).getValue(health));
+    }
   }
 
   /** Returns the longest silence of a used link that {@code newHealth} no longer lists, or 0. */

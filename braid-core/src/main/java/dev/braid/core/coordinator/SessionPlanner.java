@@ -122,12 +122,19 @@ final class SessionPlanner {
   private List<WorkerSession> selectRevocations(ClusterState state) {
     List<WorkerSession> revoked = new ArrayList<>();
     List<WorkerSession> suspected = peers.listSuspectedSessions(state);
-    int tokenCount =
-        health.isPartitioned(suspected, state) ? suspected.size() : throttle.countAvailableTokens();
+    boolean isPartitioned = health.isPartitioned(suspected, state);
+    int tokenCount = isPartitioned ? suspected.size() : throttle.countAvailableTokens();
+    // Revoking a part of them would only add work, and the others would still be stalled.
+    boolean isClusterStalled =
+        !suspected.isEmpty()
+            && !isPartitioned
+            && detector.countStalledSessions() > throttle.getCapacity();
     for (WorkerSession session : suspected) {
       // A worker that has restarted is no sign of overload, and its successor is waiting.
       if (detector.isSuperseded(session.id())
-          || (detector.isUnreachable(session.id()) && tokenCount-- > 0)) {
+          || (detector.isUnreachable(session.id())
+              && !(isClusterStalled && detector.mayBeStalled(session.id()))
+              && tokenCount-- > 0)) {
         revoked.add(session);
         revocationCauses.put(session.id(), detector.describeSuspicion(session.id()));
       }

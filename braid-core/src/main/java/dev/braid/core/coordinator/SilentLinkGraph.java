@@ -28,6 +28,9 @@ final class SilentLinkGraph {
   /** The rest of a cut that is healing would blame the wrong workers. */
   private static final int HEALING_EXTRA_MILLIS = 1200;
 
+  /** A saturated machine drops packets, and TCP doubles its delay with each retransmission. */
+  private static final int SATURATION_EXTRA_MILLIS = 1500;
+
   /** The links of one cut are noticed up to this far apart. */
   private static final int REPORT_SKEW_MILLIS = 600;
 
@@ -101,6 +104,9 @@ final class SilentLinkGraph {
         (CUT_TIMEOUT_MILLIS + 2 * lagMillis) * (isStarved ? STARVED_TIMEOUT_FACTOR : 1);
     if (reporter.isHealing(nowNanos) || peer.isHealing(nowNanos)) {
       timeoutMillis += HEALING_EXTRA_MILLIS;
+    }
+    if (!isStarved && (reporter.getHealth().isSaturated() || peer.getHealth().isSaturated())) {
+      timeoutMillis += SATURATION_EXTRA_MILLIS;
     }
     long steadyMillis =
         Math.min(reporter.measureSteadyMillis(nowNanos), peer.measureSteadyMillis(nowNanos));

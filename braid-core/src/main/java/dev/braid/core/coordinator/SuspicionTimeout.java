@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.health.WorkerHealth;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +24,7 @@ final class SuspicionTimeout {
   private boolean hasNewWork;
   private long newWorkEndNanos = Long.MIN_VALUE;
   private long starvationEndNanos = Long.MIN_VALUE;
+  private boolean lacksCpuTime;
   private long timeoutNanos;
 
   SuspicionTimeout(ControlSettings settings) {
@@ -32,6 +34,11 @@ final class SuspicionTimeout {
 
   long getNanos() {
     return timeoutNanos;
+  }
+
+  /** Returns whether the worker is saturated, or has lately been starved. */
+  boolean lacksCpuTime() {
+    return lacksCpuTime;
   }
 
   /** Takes effect with the next heartbeat, since the worker may have failed already. */
@@ -48,18 +55,19 @@ final class SuspicionTimeout {
   }
 
   /** Sets the timeout for the silence after the heartbeat that has just arrived. */
-  void recordHeartbeat(boolean isStarved, long now) {
+  void recordHeartbeat(WorkerHealth health, long now) {
     if (hasNewWork) {
       hasNewWork = false;
       newWorkEndNanos = now + EXTENSION_NANOS;
     }
-    if (isStarved) {
+    if (health.isStarved()) {
       starvationEndNanos = now + EXTENSION_NANOS;
     }
+    lacksCpuTime = health.isSaturated() || now < starvationEndNanos;
     long excessNanos =
         Math.max(0, computePeakGapNanos(now) - 2 * settings.heartbeatIntervalNanos());
     timeoutNanos = settings.getMinSuspicionTimeoutNanos() + GAP_FACTOR * excessNanos;
-    if (now < newWorkEndNanos) {
+    if (now < newWorkEndNanos || health.isSaturated()) {
       timeoutNanos = Math.max(timeoutNanos, settings.suspicionTimeoutNanos());
     }
     if (now < starvationEndNanos || timeoutNanos > settings.getMaxSuspicionTimeoutNanos()) {

@@ -7,20 +7,34 @@ import java.util.concurrent.TimeUnit;
 
 /** A measurement by which a worker can be slow. */
 enum Symptom {
-  ROUND_TRIP(100, 2250, "its round trips to other workers take %d ms"),
-  THREAD_LAG(500, 3000, "work waits %d ms for its threads"),
-  STOLEN_TIME(WorkerHealth.STARVED_STOLEN_PERCENT, 6000, "%d%% of its CPU time is stolen");
+  ROUND_TRIP(100, 500, 2250, "its round trips to other workers take %d ms"),
+  THREAD_LAG(500, 500, 3000, "work waits %d ms for its threads"),
+  STOLEN_TIME(
+      WorkerHealth.STARVED_STOLEN_PERCENT,
+      WorkerHealth.STARVED_STOLEN_PERCENT,
+      6000,
+      "%d%% of its CPU time is stolen");
 
   private static final int MIN_MEDIAN_MULTIPLE = 4;
 
   /** On a shared processor all threads wait, and those with the most work wait longest. */
   private static final int MAX_MEDIAN_LAG_MILLIS = 100;
 
+  /** While most workers are saturated, a saturated one must reach this many times its threshold. */
+  private static final int SATURATED_CLUSTER_FACTOR = 3;
+
+  /** The peaks of one worker in this many are left out of the reference, and at least three. */
+  private static final int WORKERS_PER_IGNORED_PEAK = 20;
+
+  private static final int MIN_IGNORED_PEAK_COUNT = 3;
+
   private final int threshold;
+  private final int saturatedThreshold;
   private final int confirmationMillis;
   private final String description;
 
-  Symptom(int threshold, int confirmationMillis, String description) {
+  Symptom(int threshold, int saturatedThreshold, int confirmationMillis, String description) {
+    this.saturatedThreshold = saturatedThreshold;
     this.threshold = threshold;
     this.confirmationMillis = confirmationMillis;
     this.description = description;
@@ -35,14 +49,43 @@ enum Symptom {
     return false;
   }
 
-  /** Returns the sessions whose value reaches the threshold, and is far above the median. */
+  /**
+   * Returns the sessions whose value reaches the threshold, and is far above the median. Saturation
+   * slows one worker after another, so the median is no reference for it. There a value must also
+   * be far above the recent peaks of nearly all workers.
+   */
   List<SessionHealth> listOutliers(Collection<SessionHealth> sessions) {
     int median = computeMedian(sessions);
     if (this == THREAD_LAG && median > MAX_MEDIAN_LAG_MILLIS) {
       return List.of();
     }
     long minValue = Math.max(threshold, (long) MIN_MEDIAN_MULTIPLE * median);
-    return sessions.stream().filter(session -> getValue(session.getHealth()) >= minValue).toList();
+    List<SessionHealth> outliers =
+        sessions.stream().filter(session -> getValue(session.getHealth()) >= minValue).toList();
+    if (outliers.isEmpty()) {
+      return outliers;
+    }
+    boolean isClusterSaturated =
+        2 * sessions.stream().filter(session -> session.getHealth().isSaturated()).count()
+            > sessions.size();
+    long peakLimit = (long) MIN_MEDIAN_MULTIPLE * computeCommonPeak(sessions);
+    long saturatedLimit =
+        Math.max(
+            peakLimit, saturatedThreshold * (isClusterSaturated ? SATURATED_CLUSTER_FACTOR : 1L));
+    long unsaturatedLimit = isClusterSaturated ? peakLimit : 0;
+    return outliers.stream()
+        .filter(
+            session ->
+                getValue(session.getHealth())
+                    >= (session.getHealth().isSaturated() ? saturatedLimit : unsaturatedLimit))
+        .toList();
+  }
+
+  /** Returns the highest recent value that more than a few of {@code sessions} have reached. */
+  private int computeCommonPeak(Collection<SessionHealth> sessions) {
+    int[] peaks = sessions.stream().mapToInt(session -> session.getPeak(this)).sorted().toArray();
+    int ignoredCount = Math.max(MIN_IGNORED_PEAK_COUNT, peaks.length / WORKERS_PER_IGNORED_PEAK);
+    return peaks[Math.max((peaks.length - 1) / 2, peaks.length - 1 - ignoredCount)];
   }
 
   int computeMedian(Collection<SessionHealth> sessions) {
@@ -60,7 +103,7 @@ enum Symptom {
     return description.formatted(getValue(health));
   }
 
-  private int getValue(WorkerHealth health) {
+  int getValue(WorkerHealth health) {
     return switch (this) {
       case ROUND_TRIP -> health.roundTripMillis();
       case THREAD_LAG -> health.getMaxLagMillis();

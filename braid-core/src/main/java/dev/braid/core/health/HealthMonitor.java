@@ -85,6 +85,7 @@ public final class HealthMonitor {
             quarantine.getAdmission(),
             WorkerThread.createMap(thread -> getMonitor(thread).computeLagMillis()),
             prober.measureStolenPercent(),
+            prober.isSaturated(),
             links.computeRoundTripMillis(),
             links.countLinks(),
             links.listSilentPeers(),

@@ -44,6 +44,11 @@ public interface HealthProber {
     return 0;
   }
 
+  /** Returns whether the cores that this process may use have lately had almost no idle time. */
+  default boolean isSaturated() {
+    return false;
+  }
+
   /**
    * Reads an object that does not exist, which a store that is away cannot confirm. A throttled
    * request is an answer too: the store would throttle the tasks on any other worker.

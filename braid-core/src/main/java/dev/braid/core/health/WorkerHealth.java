@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  * heartbeat does not list has ended.
  *
  * @param lagMillis how long work has lately waited for each thread
+ * @param isSaturated whether the cores that the worker may use have lately had almost no idle time
  * @param roundTripMillis the median round trip to other workers
  * @param linkCount the number of other workers that this one monitors
  * @param probesKafka whether {@code silentServices} covers the Kafka clusters
@@ -21,6 +22,7 @@ public record WorkerHealth(
     Admission admission,
     Map<WorkerThread, Integer> lagMillis,
     int stolenPercent,
+    boolean isSaturated,
     int roundTripMillis,
     int linkCount,
     List<SilentPeer> silentPeers,
@@ -34,6 +36,7 @@ public record WorkerHealth(
           Admission.ADMITTED,
           WorkerThread.createMap(thread -> 0),
           0,
+          false,
           0,
           0,
           List.of(),
@@ -113,6 +116,7 @@ public record WorkerHealth(
       writer.writeVarLong(lagMillis.getOrDefault(thread, 0));
     }
     writer.writeVarLong(stolenPercent);
+    writer.writeBoolean(isSaturated);
     writer.writeVarLong(roundTripMillis);
     writer.writeVarLong(linkCount);
     FieldCodec.writeList(
@@ -139,6 +143,7 @@ public record WorkerHealth(
         FieldCodec.readEnum(reader, Admission.class),
         WorkerThread.createMap(thread -> reader.readVarInt()),
         reader.readVarInt(),
+        reader.readBoolean(),
         reader.readVarInt(),
         reader.readVarInt(),
         FieldCodec.readList(

@@ -143,7 +143,8 @@ final class ClusterLoad {
         rackIndex,
         measurement,
         table.computeRelativeSpeed(measurement.speed()),
-        rampFactor);
+        rampFactor,
+        table.isSaturated(session.id()));
   }
 
   private void countExistingTask(Stage stage, TaskPlacement placement) {

@@ -3,6 +3,8 @@ package dev.braid.core.placement;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -38,6 +40,7 @@ public final class LoadTable {
   private final IntToLongFunction measureMembershipNanos;
   private final Map<Integer, MeasuredWorker> workers = new HashMap<>();
   private final Long2ObjectOpenHashMap<MeasuredTask> tasks = new Long2ObjectOpenHashMap<>();
+  private final IntSet saturatedSessionIds = new IntOpenHashSet();
 
   /** The median of the workers' speeds, or 0 if none is known. */
   private int medianSpeed;
@@ -69,9 +72,19 @@ public final class LoadTable {
     }
   }
 
+  /** Records whether the session's last heartbeat reported saturated cores. */
+  public void recordSaturation(int sessionId, boolean isSaturated) {
+    if (isSaturated) {
+      saturatedSessionIds.add(sessionId);
+    } else {
+      saturatedSessionIds.remove(sessionId);
+    }
+  }
+
   /** Forgets the sessions and jobs that have ended. */
   public void handleStateChange(ClusterState current, StateChange change) {
     workers.keySet().removeIf(sessionId -> !current.isSessionActive(sessionId));
+    saturatedSessionIds.removeIf((int sessionId) -> !current.isSessionActive(sessionId));
     if (!change.removedJobs().isEmpty() || change.isSnapshot()) {
       tasks.keySet().removeIf((long key) -> current.findPlacement(key) == null);
     }
@@ -89,6 +102,10 @@ public final class LoadTable {
   public boolean hasHeadroom() {
     return 2 * workers.values().stream().filter(MeasuredWorker::isMachineBusy).count()
         <= workers.size();
+  }
+
+  boolean isSaturated(int sessionId) {
+    return saturatedSessionIds.contains(sessionId);
   }
 
   @Nullable LoadMeasurement findWorker(int sessionId) {

@@ -27,6 +27,25 @@ final class TargetSelector {
 
   private static final int CRITERION_COUNT = 9;
 
+  /** A task that needs this much of an event loop gains from an idle one on a saturated machine. */
+  private static final double MIN_HOT_TASK_CORES = 0.05;
+
+  /** Why a task leaves its worker, and the utilization above which it may not take the next one. */
+  enum Cause {
+    /** The worker is lost or drained, so the task must go somewhere. */
+    REMOVAL(Double.MAX_VALUE),
+    /** The task is late already, and goes to a saturated worker only if no other has room. */
+    IMPAIRMENT(1),
+    /** The move is optional, so the target needs measured headroom. */
+    OVERLOAD(0.7);
+
+    final double maxUtilization;
+
+    Cause(double maxUtilization) {
+      this.maxUtilization = maxUtilization;
+    }
+  }
+
   private final ClusterLoad load;
   private final List<WorkerLoad> workers;
   private final double[] restoreLimits;
@@ -55,18 +74,21 @@ final class TargetSelector {
             .toArray();
   }
 
-  /** Returns the best other worker that the task would leave within {@code maxUtilization}. */
-  @Nullable WorkerLoad selectWorker(Stage stage, TaskPlacement task, double maxUtilization) {
+  /** Returns the best other worker that {@code cause} permits, if there is one. */
+  @Nullable WorkerLoad selectWorker(Stage stage, TaskPlacement task, Cause cause) {
     TaskCost cost = load.getCost(task);
     boolean isPartial = stage.getKind() == TaskKind.PARTIAL;
     boolean isAwaitedSource = stage.getKind() == TaskKind.SOURCE && !cost.equals(TaskCost.UNKNOWN);
+    boolean needsHeadroom = cause == Cause.OVERLOAD && cost.loopCores() < MIN_HOT_TASK_CORES;
     double[] criteria = new double[CRITERION_COUNT];
     double[] bestCriteria = new double[CRITERION_COUNT];
     WorkerLoad best = null;
     for (int index = 0; index < workers.size(); index++) {
       WorkerLoad worker = workers.get(index);
       double utilization = worker.predictUtilization(cost);
-      if (utilization > maxUtilization || worker.getSessionId() == task.session()) {
+      if (utilization > cause.maxUtilization
+          || (needsHeadroom && worker.isSaturated())
+          || worker.getSessionId() == task.session()) {
         continue;
       }
       // Restores share the spare time, whatever their tasks use once they have caught up.
@@ -80,7 +102,7 @@ final class TargetSelector {
       criteria[0] =
           utilization > LoadTable.OVERLOAD_UTILIZATION
               ? ClusterLoad.quantizeUtilization(utilization)
-              : 0;
+              : cause != Cause.REMOVAL && worker.isSaturated() ? 1 : 0;
       // One failure must not take several of a key's partial tasks, and every recovering task
       // waits for the slowest source.
       criteria[1] = isPartial ? stageDensity : isAwaitedSource ? slowness : 0;

@@ -1,6 +1,7 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.TargetSelector.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,9 +18,6 @@ public final class TaskPlacer {
 
   /** Bounds the time of a round. More tasks than this allows are spread by their counts. */
   private static final int MAX_COMPARISON_COUNT = 2_000_000;
-
-  /** An overloaded worker is relieved down to this utilization, and no target is taken above it. */
-  private static final double RELIEVED_UTILIZATION = 0.7;
 
   /** Moving a lighter task would not be worth its pause. */
   private static final double MIN_RELIEF_CORES = 0.005;
@@ -74,7 +72,7 @@ public final class TaskPlacer {
     restoredTasks.sort(
         Comparator.comparing((SelectedTask task) -> task.stage().getKind() != TaskKind.SOURCE)
             .thenComparing(SelectedTask.HEAVIEST_FIRST));
-    restoredTasks.forEach(task -> assignByLoad(task, Double.MAX_VALUE).ifPresent(placements::add));
+    restoredTasks.forEach(task -> assignByLoad(task, Cause.REMOVAL).ifPresent(placements::add));
     countedTasks.forEach(
         (stage, tasks) -> {
           StageBalancer balancer =
@@ -86,14 +84,13 @@ public final class TaskPlacer {
 
   /**
    * Returns the next epochs of at most {@code maxTaskCount} tasks that match {@code shouldMove}. It
-   * leaves out those that would take every candidate above {@code maxUtilization}.
+   * leaves out those that would take every candidate above full utilization.
    */
-  public List<TaskPlacement> moveTasks(
-      Predicate<TaskPlacement> shouldMove, int maxTaskCount, double maxUtilization) {
+  public List<TaskPlacement> moveTasks(Predicate<TaskPlacement> shouldMove, int maxTaskCount) {
     List<TaskPlacement> placements = new ArrayList<>();
     for (SelectedTask task : streamTasks(shouldMove).sorted(SelectedTask.HEAVIEST_FIRST).toList()) {
       if (placements.size() < maxTaskCount) {
-        assignByLoad(task, maxUtilization).ifPresent(placements::add);
+        assignByLoad(task, Cause.IMPAIRMENT).ifPresent(placements::add);
       }
     }
     return placements;
@@ -117,8 +114,8 @@ public final class TaskPlacer {
     List<TaskPlacement> placements = new ArrayList<>();
     for (SelectedTask task : tasks) {
       if (placements.size() < maxTaskCount
-          && worker.getUtilization(task.placement().loop()) > RELIEVED_UTILIZATION) {
-        assignByLoad(task, RELIEVED_UTILIZATION).ifPresent(placements::add);
+          && worker.getUtilization(task.placement().loop()) > Cause.OVERLOAD.maxUtilization) {
+        assignByLoad(task, Cause.OVERLOAD).ifPresent(placements::add);
       }
     }
     return placements;
@@ -133,13 +130,13 @@ public final class TaskPlacer {
                     .map(task -> new SelectedTask(stage, task, load.getCost(task))));
   }
 
-  private Optional<TaskPlacement> assignByLoad(SelectedTask task, double maxUtilization) {
+  private Optional<TaskPlacement> assignByLoad(SelectedTask task, Cause cause) {
     Stage stage = task.stage();
     TargetSelector selector =
         selectorsBySourceFlag.computeIfAbsent(
             stage.getKind() == TaskKind.SOURCE,
             isSource -> new TargetSelector(load, SourcePacking.selectWorkers(load, stage)));
-    return Optional.ofNullable(selector.selectWorker(stage, task.placement(), maxUtilization))
+    return Optional.ofNullable(selector.selectWorker(stage, task.placement(), cause))
         .map(worker -> load.assignTask(stage, task.placement(), worker));
   }
 }

@@ -20,6 +20,7 @@ final class WorkerLoad {
   private final LoadMeasurement measurement;
   private final double speed;
   private final double rampFactor;
+  private final boolean isSaturated;
   private final int[] loopTaskCounts;
   private final double[] loopUtilizations;
   private double coreUtilization;
@@ -36,7 +37,9 @@ final class WorkerLoad {
       int rackIndex,
       LoadMeasurement measurement,
       double speed,
-      double rampFactor) {
+      double rampFactor,
+      boolean isSaturated) {
+    this.isSaturated = isSaturated;
     this.session = session;
     this.rackIndex = rackIndex;
     this.measurement = measurement;
@@ -84,6 +87,10 @@ final class WorkerLoad {
 
   long getRestoreBytes() {
     return restoreBytes;
+  }
+
+  boolean isSaturated() {
+    return isSaturated;
   }
 
   boolean hostsSource() {

@@ -95,6 +95,7 @@ class MessageCodecTest {
                 WorkerHealth.Admission.QUARANTINED,
                 WorkerThread.createMap(thread -> thread.name().hashCode() >>> 16),
                 5,
+                true,
                 6,
                 7,
                 List.of(new WorkerHealth.SilentPeer(8, 900, true)),

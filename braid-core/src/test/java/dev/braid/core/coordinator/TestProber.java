@@ -21,6 +21,7 @@ final class TestProber implements HealthProber {
   long delayMillis;
 
   int stolenPercent;
+  boolean isSaturated;
   int peerProbeCount;
   int serviceProbeCount;
   int kafkaProbeCount;
@@ -78,6 +79,11 @@ final class TestProber implements HealthProber {
   @Override
   public int measureStolenPercent() {
     return stolenPercent;
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return isSaturated;
   }
 
   private long getDelayNanos() {

@@ -234,6 +234,21 @@ class TaskPlacerTest {
                 .toList());
   }
 
+  @Test
+  void lightTasksOfAnOverloadedWorkerMoveOnlyToUnsaturatedWorkers() {
+    addWorkers(3, 3, 1);
+    addJob(3, 60);
+    IntStream.rangeClosed(1, 3).forEach(id -> reportLoad(id, SPEED, task -> id == 1 ? 0.02 : 0));
+    loads.recordSaturation(2, true);
+
+    assertThat(createPlacer().relieveWorker(1, task -> true, 4))
+        .hasSize(4)
+        .allMatch(move -> move.session() == 3);
+
+    loads.recordSaturation(3, true);
+    assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
+  }
+
   private TaskPlacer createPlacer() {
     return new TaskPlacer(state, state.listActiveSessions(), loads);
   }

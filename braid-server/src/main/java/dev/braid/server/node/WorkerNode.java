@@ -34,10 +34,11 @@ import dev.braid.server.metrics.TaskMetrics;
 import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
+import dev.braid.server.runtime.CpuContentionMeter;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.FunctionCallTracker;
-import dev.braid.server.runtime.StolenTimeMeter;
+import dev.braid.server.runtime.IdleCpuMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
@@ -146,7 +147,8 @@ public final class WorkerNode {
                 taskTransport,
                 taskLoops,
                 kafka,
-                new StolenTimeMeter(Path.of("/proc/stat"), runtime.httpExecutor)),
+                new CpuContentionMeter(
+                    Path.of("/proc/stat"), IdleCpuMeter.ofThisProcess(), runtime.httpExecutor)),
             this::applyAssignment);
     runtime.setKnownState(agent::getClusterState);
     loadReporter =

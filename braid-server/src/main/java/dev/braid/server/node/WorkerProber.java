@@ -4,8 +4,8 @@ import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.HealthProber;
 import dev.braid.core.health.WorkerThread;
+import dev.braid.server.runtime.CpuContentionMeter;
 import dev.braid.server.runtime.EventLoop;
-import dev.braid.server.runtime.StolenTimeMeter;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.transport.Transport;
 import java.util.List;
@@ -20,7 +20,7 @@ record WorkerProber(
     Transport taskTransport,
     TaskLoops taskLoops,
     KafkaConnectors kafka,
-    StolenTimeMeter stolenTime)
+    CpuContentionMeter contention)
     implements HealthProber {
   @Override
   public void probeService(ExternalService service, Runnable onAnswer) {
@@ -56,6 +56,11 @@ record WorkerProber(
 
   @Override
   public int measureStolenPercent() {
-    return stolenTime.measurePercent(SystemClock.INSTANCE.getNanos());
+    return contention.measureStolenPercent(SystemClock.INSTANCE.getNanos());
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return contention.isSaturated(SystemClock.INSTANCE.getNanos());
   }
 }

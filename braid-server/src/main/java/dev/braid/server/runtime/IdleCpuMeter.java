@@ -65,6 +65,10 @@ public final class IdleCpuMeter {
     return Math.max(0, spareNanos);
   }
 
+  int getCoreCount() {
+    return coreCount;
+  }
+
   private OptionalLong readIdleNanos() {
     try (Stream<String> lines = Files.lines(procDirectory.resolve("stat"))) {
       Matcher allowed =
