@@ -55,8 +55,8 @@ only truncations and frequent outages of sources reached this case in 2 of 2,000
 
 ## A loss that only the result topic shows
 
-This issue is open. A sink compares only the keys that a replay changes, so it misses a key whose events since the checkpoint were all lost.
-`TruncationScheduleTest` has three schedules in which no other key reveals the loss. All three are expected failures:
+[The version check](#the-version-check) has fixed this issue. A sink compared only the keys that a replay changes, so it missed a key whose events since the checkpoint were all lost.
+`TruncationScheduleTest` has three schedules in which no other key reveals the loss.
 
 - **Absent.** The owner's checkpoint lacks the key (`noReadOmitsTheOnlyKeyWithLostEvents`).
 - **Lower.** It has an earlier version (`noReadReturnsTheCheckpointedRowOfTheOnlyKeyWithLostEvents`).
@@ -83,7 +83,29 @@ None was kept. Options 1 and 3 leave a wrong answer. Option 4 shows that the evi
 - `ReplayScheduleTest.receiversRecoverWhileTheSourceIsRebuilt` got no row from a recovered owner.
 - `TruncationScheduleTest.sinkOfAReplacedTopicFindsALowerVersionInItsFirstRecords` timed out, probably because the prototype ignores the generation in job offsets.
 
-Option 6 is the best next step. It adds no scan to a recovery, and also finds lost events that new ones have replaced. It needs new fields in row frames, a durable record in Kafka, and a change to the model.
+Option 6 seemed the best next step. It adds no scan to a recovery, and also finds lost events that new ones have replaced. It needs new fields in row frames, a durable record in Kafka, and a change to the model.
 
 Two guesses were wrong. Option 1 seemed to be a fix, because `noReadOmitsAKeyThatOnlyTheResultTopicHas` passes with it. That schedule also lowers a second key, and the absent schedule without that key still fails.
 And the first version of option 4 scanned from the checkpoint's scan offsets, and wrote a version twice. Scanning from the confirmed position removed that, presumably because the sink skips the settled ranges before it.
+
+## The version check
+
+Option 6 [cannot be made cheap](known-issues-audit.md#input-offsets-in-each-transaction). Option 5 was built in its place, with the trigger that options 3 and 4 lacked.
+
+- **Trigger.** Published input can be lost unnoticed only if the source has restarted and the leader has changed. A surviving owner still ends the wait for cursors, but the source then reports
+  `EXCLUDED_BY_CURSORS`. It reports `EXCLUDED`, and stores the leader epoch as checked, only once every owner has recovered and finished its check. So a restart during the check repeats it.
+- **Scan.** Such an owner marks its first frame. The sink holds that frame, so it writes no row of the owner, and the owner's confirmed position stays. It reads from that position on, 8,192 offsets at a time (`VersionCheck`).
+  Each scan starts at the lowest offset that an owner needs. In `VersionCheckScheduleTest`, two owners read at most 1.25 times the topic.
+- **Comparison.** The sink sends each owner its keys and versions, and the owner answers which rows are lower. It compares versions, not counts of keys, so a rewrite or a fill causes no false alarm.
+  After a gap of an earlier release, only a key's last record counts.
+
+The steady path has no new message and no new byte, because both new flags share a byte with an existing one. The loss of a machine without an election starts no check. After an election, the costs are those
+of option 5. They are calculated, not measured. An owner that recovers together with a source also withholds reads for up to 10 s if its sink or one of its partial tasks is down, which a surviving owner used to prevent.
+
+To look for false alarms, the check was forced after every restart of an owner. No seed of `SeedRunTest` then reported a loss. But in the first version, one failover seed delayed a row by 19 s.
+That version held the first frame while a hot key waited for its partial task. The owner now adds such a key to its snapshot, which the sink compares as before, and the seed passes.
+
+### What the version check leaves
+
+It misses a loss if every affected key has got at least as many new events before its owner recovers (`newEventsThatReachThePublishedVersionHideNoLoss`). With a higher version, the topic is no evidence.
+With an equal version and another value it is, but an upgrade can change a value's format too, and a false alarm stops the job for good. Option 6 would find both.

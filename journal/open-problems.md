@@ -134,6 +134,7 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 
 - A tight `request_percentage` quota [stalls a job](bugs/request-quota-stops-input.md).
 - `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
+- [New events can hide a loss of input](input-truncation.md#what-the-version-check-leaves). The version check has no model in `specs/`, has not run on Kafka, and starts again after each failure of its sink.
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-those-fixes-left).

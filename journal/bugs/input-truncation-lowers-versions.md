@@ -63,7 +63,7 @@ An owner that has kept running ends the wait for cursors at once, although its o
 ## Evidence in the result topic alone
 
 That proof does not cover a key whose only events since its owner's checkpoint were lost. The topic has its row, but the replay does not change the key, so the snapshot omits it and the sink compares nothing.
-`TruncationScheduleTest.noReadOmitsAKeyThatOnlyTheResultTopicHas` is expected to fail. These designs were considered first, and [later prototypes](../input-truncation.md#a-loss-that-only-the-result-topic-shows) tested two others:
+[The version check](../input-truncation.md#the-version-check) now finds it, with the last design below. These designs were considered first, and [later prototypes](../input-truncation.md#a-loss-that-only-the-result-topic-shows) tested two others:
 
 | Option | Obstacle |
 | --- | --- |

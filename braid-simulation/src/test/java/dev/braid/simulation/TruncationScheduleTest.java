@@ -421,7 +421,7 @@ class TruncationScheduleTest {
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
-  /** No replay changes the key, so the sink compares no row of it with the topic. */
+  /** No replay changes the key, so the snapshot has no row of it. */
   @Test
   void noReadOmitsAKeyThatOnlyTheResultTopicHas() {
     job = new ScriptedJob();
@@ -429,10 +429,9 @@ class TruncationScheduleTest {
     job.simulation.runFor(5 * SECOND);
     losePublishedEvents(() -> job.produceEvents(1, 1));
 
-    expectFailure(
-        "A loss of input that only the result topic shows can go unnoticed",
-        "ABSENT with version 0 is neither a row nor unavailable",
-        () -> job.simulation.runFor(10 * SECOND));
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
   }
 
   /** Unlike in the previous test, the replay changes no key, so no other row reveals the loss. */
@@ -440,31 +439,79 @@ class TruncationScheduleTest {
   void noReadOmitsTheOnlyKeyWithLostEvents() {
     loseEventsAfterCheckpoint(0, false);
 
-    expectFailure(
-        "A loss of input that only the result topic shows can go unnoticed",
-        "ABSENT with version 0 is neither a row nor unavailable",
-        this::assertReadsWaitForSinkFailure);
+    assertReadsWaitForSinkFailure();
   }
 
   @Test
   void noReadReturnsTheCheckpointedRowOfTheOnlyKeyWithLostEvents() {
     loseEventsAfterCheckpoint(2, false);
 
-    expectFailure(
-        "A loss of input that only the result topic shows can go unnoticed",
-        "OK with version 2 lacks 5 events",
-        this::assertReadsWaitForSinkFailure);
+    assertReadsWaitForSinkFailure();
   }
 
-  /** The other owner has got no frame of the lost records, so the source excludes a truncation. */
+  /** The other owner has got no frame of the lost records, so its cursor shows no truncation. */
   @Test
   void ownerWithATrailingCursorHidesNoLossThatTheResultTopicShows() {
     loseEventsAfterCheckpoint(2, true);
 
+    assertReadsWaitForSinkFailure();
+  }
+
+  /** All receivers have passed their barriers, and the source has had the time to checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartDuringTheVersionCheckHidesNoLoss(boolean restartsSource) {
+    loseEventsAfterCheckpoint(2, true);
+    var replies = job.holdPackets(MessageType.VERSION_REPLY, List.of(job.owner));
+    job.assertKeyStaysUnavailable(8 * SECOND);
+
+    if (restartsSource) {
+      job.restartTasks(SOURCE, job.owner);
+    } else {
+      job.restartTasks(job.owner);
+    }
+    replies.dropItems();
+
+    assertReadsWaitForSinkFailure();
+  }
+
+  @Test
+  void readsWaitForASinkThatSubscribesLate() {
+    loseEventsAfterCheckpoint(2, true);
+    var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.sink));
+    job.simulation.runFor(8 * SECOND);
+
+    statuses.dropItems();
+
+    assertReadsWaitForSinkFailure();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(7);
+  }
+
+  /** The lost events were split, and the snapshot of their partial task changes no slot. */
+  @Test
+  void lossOfAHotKeyIsFoundOnceItsPartialTaskHasSentASnapshot() {
+    job = new ScriptedJob();
+    int checkpointedEventCount = 4 * ScriptedJob.BLOCK_SIZE + 1;
+    job.produceKeyEvents(checkpointedEventCount);
+    loseEventsOfKey(checkpointedEventCount, false);
+    var snapshots = job.holdPackets(MessageType.ROW_FRAME, job.partials);
+    job.assertKeyStaysUnavailable(5 * SECOND);
+
+    snapshots.dropItems();
+
+    assertReadsWaitForSinkFailure();
+  }
+
+  /** The topic has no input offsets that would reveal the replacement. */
+  @Test
+  void newEventsThatReachThePublishedVersionHideNoLoss() {
+    loseEventsAfterCheckpoint(2, false);
+    job.produceKeyEvents(5);
+
     expectFailure(
-        "A loss of input that only the result topic shows can go unnoticed",
-        "OK with version 2 lacks 5 events",
-        this::assertReadsWaitForSinkFailure);
+        "New events can hide a loss of input",
+        "with version 7 follows version 7",
+        () -> job.simulation.runFor(10 * SECOND));
   }
 
   @Test
@@ -494,6 +541,11 @@ class TruncationScheduleTest {
     job = new ScriptedJob();
     job.produceKeyEvents(checkpointedEventCount);
     job.produceColdEvents(0, 20);
+    loseEventsOfKey(checkpointedEventCount, hasSurvivingOwner);
+  }
+
+  private void loseEventsOfKey(int checkpointedEventCount, boolean hasSurvivingOwner) {
+    int checkpointedOffset = Math.toIntExact(job.getInputLog().getEndOffset());
     job.simulation.runFor(5 * SECOND);
     TaskId otherOwner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
     List<TaskId> failedTasks =
@@ -510,7 +562,7 @@ class TruncationScheduleTest {
     job.simulation.runFor(SECOND);
     puts.forEach(held -> held.dropItems());
     frames.dropItems();
-    Damage.truncatePartition(job.simulation, 0, checkpointedEventCount + 20);
+    Damage.truncatePartition(job.simulation, 0, checkpointedOffset);
   }
 
   private void assertReadsWaitForSinkFailure() {

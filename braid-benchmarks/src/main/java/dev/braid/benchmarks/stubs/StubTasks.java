@@ -242,6 +242,7 @@ final class StubTasks implements LocalTasks {
                 DeltaStatus.NO_BACKUP,
                 /* isRecovering= */ false,
                 /* mayBeTruncated= */ false,
+                /* isCheckingVersions= */ false,
                 /* isRestoring= */ false));
       }
     }

@@ -118,7 +118,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
                 sinks[mark],
                 mark,
                 metadata.sinks().stream().skip(mark).findFirst()));
-    this.lostInput = new LostInputBarrier(context, deltas, outputs);
+    this.lostInput = new LostInputBarrier(context, deltas, outputs, ownedRows);
     this.checkpointer = new Checkpointer(context, store, this);
     this.pages =
         new PageServer(
@@ -157,6 +157,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case REPLAY_REFUSAL -> deltas.handleRefusal(message);
       case ROW_FRAME -> partials.handleFrame(message);
       case ROW_STATUS -> handleSinkStatus(message);
+      case VERSION_QUERY -> lostInput.handleVersionQuery(message, this::queueRow);
       case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
           ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
@@ -192,6 +193,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
     // This follows the steps above, because their markers and backups open edges.
     deadline = Math.min(deadline, partialInput.stepEdges(nowNanos));
+    if (isPublishing()) {
+      lostInput.updateVersionChecks();
+    }
     for (int index = 0; index < outputs.length; index++) {
       SinkOutput output = outputs[index];
       if (deltas.isStarted() && !isPublishing() && !context.isFirstEpoch()) {

@@ -1,10 +1,16 @@
 package dev.braid.core.aggregate;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.VersionQuery;
+import dev.braid.core.channel.VersionReply;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,18 +24,63 @@ final class LostInputBarrier {
   private final TaskContext context;
   private final DeltaReceiver deltas;
   private final SinkOutput[] outputs;
+  private final OwnedRows ownedRows;
   private long deadlineNanos = Clock.NEVER;
   private boolean hasStartedAfterLoss;
+  private boolean hasRequiredVersionChecks;
   private boolean isComparisonOver;
 
-  LostInputBarrier(TaskContext context, DeltaReceiver deltas, SinkOutput[] outputs) {
+  LostInputBarrier(
+      TaskContext context, DeltaReceiver deltas, SinkOutput[] outputs, OwnedRows ownedRows) {
     this.context = context;
     this.deltas = deltas;
     this.outputs = outputs;
+    this.ownedRows = ownedRows;
   }
 
   void start() {
     hasStartedAfterLoss = hasSinkFoundLoss();
+  }
+
+  /** Must be called once the owner publishes, before each step of its {@link SinkOutput}s. */
+  void updateVersionChecks() {
+    if (!deltas.hasRecoveredAfterLeaderChange()) {
+      return;
+    }
+    if (!hasRequiredVersionChecks) {
+      hasRequiredVersionChecks = true;
+      Arrays.stream(outputs).forEach(SinkOutput::requireVersionChecks);
+    }
+    if (Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed)) {
+      deltas.recordVersionCheck();
+    }
+  }
+
+  /** Answers the entries before the first one that has no result yet, and starts to load all. */
+  void handleVersionQuery(Message message, OwnedRows.ChangeListener onWithheldRow) {
+    VersionQuery query = VersionQuery.readFrom(message.payload());
+    if (query.subscription().senderEpoch() != context.getEpoch()) {
+      return;
+    }
+    List<Boolean> lowerVersionFlags = new ArrayList<>();
+    boolean hasPendingEntry = false;
+    for (VersionQuery.Entry entry : query.entries()) {
+      Boolean isLower = ownedRows.checkLowerVersion(entry.key(), entry.version(), onWithheldRow);
+      if (isLower == null) {
+        hasPendingEntry = true;
+      } else if (!hasPendingEntry) {
+        lowerVersionFlags.add(isLower);
+      }
+    }
+    if (!lowerVersionFlags.isEmpty()) {
+      // The timeout is for a sink that is down, so it starts again.
+      deadlineNanos = Clock.NEVER;
+      context.sendMessage(
+          message.origin(),
+          context.createHeader(MessageType.VERSION_REPLY),
+          message.header().sender(),
+          new VersionReply(query.subscription().id(), query.firstIndex(), lowerVersionFlags));
+    }
   }
 
   /** May be called once the owner publishes. Returns the time of the next call. */

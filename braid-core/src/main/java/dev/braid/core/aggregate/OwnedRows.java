@@ -125,6 +125,34 @@ final class OwnedRows implements PageServer.Rows {
   }
 
   /**
+   * Returns whether the key's row has a lower version than {@code version}, or null while the row
+   * is being loaded or its window is withheld. An expired row is not lower. Neither is one that a
+   * partial task's snapshot may still raise: {@code onWithheldRow} adds it to the sinks' snapshots,
+   * which are compared once it is released.
+   */
+  @Nullable Boolean checkLowerVersion(byte[] key, long version, ChangeListener onWithheldRow) {
+    if (isExpired(key, key.length)) {
+      return false;
+    }
+    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
+      return null;
+    }
+    computeResult(key, key.length, rowBuffer, blobBuffer);
+    if (rowBuffer[RowLayout.VERSION] >= version) {
+      return false;
+    }
+    if (expiry != null && expiry.findRefusal(key) != null) {
+      // The checkpoint covers all events of a window that an earlier epoch may have expired.
+      return expiry.checkWithheld(key, 0, key.length) ? null : false;
+    }
+    if (snapshots.isWithheld(key, key.length)) {
+      onWithheldRow.handleChange(table.acquireRow(key, 0, key.length), key, 0, key.length);
+      return false;
+    }
+    return true;
+  }
+
+  /**
    * Returns the merge of the windows with {@code keys}, oldest first, with accumulators as its
    * blobs. It reads all of them, so that all start to load.
    */

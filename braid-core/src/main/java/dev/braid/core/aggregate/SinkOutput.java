@@ -189,6 +189,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
     sender.setSnapshotUrgent(isSnapshotUrgent);
   }
 
+  void requireVersionChecks() {
+    sender.requireVersionChecks();
+  }
+
   void setCompleteThrough(long completeThroughMillis) {
     progress.setCompleteThrough(completeThroughMillis);
   }

@@ -15,8 +15,10 @@ import dev.braid.base.bytes.ByteWriter;
  * @param pendingBackupCursor the cursor in the checkpoint that is being copied to the backup if it
  *     is below {@code retainedCursor}, and otherwise {@link #NO_BACKUP} (R15)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
- * @param mayBeTruncated whether no source has reported {@link TruncationStatus#EXCLUDED} to the
- *     receiver since that head
+ * @param mayBeTruncated whether no source has reported to the receiver since that head that the
+ *     cursors exclude a truncation
+ * @param isCheckingVersions whether a sink has yet to confirm the receiver's snapshot that began
+ *     with {@link RowFrame#needsVersionCheck}
  * @param isRestoring whether the receiver replays from its backup, and so yields to recoveries
  */
 public record DeltaStatus(
@@ -29,6 +31,7 @@ public record DeltaStatus(
     long pendingBackupCursor,
     boolean isRecovering,
     boolean mayBeTruncated,
+    boolean isCheckingVersions,
     boolean isRestoring)
     implements Payload {
   public static final long NO_BACKUP = -1;
@@ -37,6 +40,8 @@ public record DeltaStatus(
 
   /** Set if {@link #pendingBackupCursor} follows the flags. */
   private static final int PENDING_BACKUP_FLAG = 2;
+
+  private static final int CHECKING_VERSIONS_FLAG = 4;
 
   public static DeltaStatus readFrom(ByteReader reader) {
     Subscription subscription = Subscription.readFrom(reader);
@@ -58,6 +63,7 @@ public record DeltaStatus(
         (flags & PENDING_BACKUP_FLAG) != 0 ? reader.readVarLong() : NO_BACKUP,
         isRecovering,
         mayBeTruncated,
+        (flags & CHECKING_VERSIONS_FLAG) != 0,
         (flags & RESTORING_FLAG) != 0);
   }
 
@@ -73,7 +79,9 @@ public record DeltaStatus(
     writer.writeBoolean(mayBeTruncated);
     boolean hasPendingBackup = pendingBackupCursor != NO_BACKUP;
     writer.writeVarLong(
-        (isRestoring ? RESTORING_FLAG : 0) | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0));
+        (isRestoring ? RESTORING_FLAG : 0)
+            | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0)
+            | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0));
     if (hasPendingBackup) {
       writer.writeVarLong(pendingBackupCursor);
     }

@@ -31,7 +31,11 @@ public enum MessageType {
   /** The same payload, back to the event loop that asked. */
   READ_PROBE_REPLY(16),
   /** Any event loop to an owner: sets of windows to merge. It gets a {@link #READ_REPLY}. */
-  WINDOW_QUERY(17);
+  WINDOW_QUERY(17),
+  /** Sink to owner: a {@link VersionQuery}. */
+  VERSION_QUERY(18),
+  /** Owner to sink: a {@link VersionReply}. */
+  VERSION_REPLY(19);
 
   private static final MessageType[] TYPES = values();
 

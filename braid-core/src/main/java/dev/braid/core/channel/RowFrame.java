@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *     delay the confirmation
  * @param isPositionCheck the frame has no rows, and a sink confirms it only after Kafka has shown
  *     that the partitions still hold all earlier rows (R10)
+ * @param needsVersionCheck in the first frame for a sink: Kafka may have lost published input, so
+ *     the sink takes the frame only once {@link VersionQuery queries} have found no lower version
+ *     (R7)
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded, or were spilled after the snapshot. With a long
  *     commit interval, it is also true while rows wait only for that interval
@@ -43,6 +46,7 @@ public record RowFrame(
     boolean isSnapshotComplete,
     boolean needsImmediateConfirmation,
     boolean isPositionCheck,
+    boolean needsVersionCheck,
     boolean isCurrent,
     long completeThroughMillis,
     long[] scanOffsets,
@@ -53,14 +57,21 @@ public record RowFrame(
     long[] coveredCursors,
     ByteReader rows)
     implements Payload {
+  private static final int POSITION_CHECK_FLAG = 1;
+  private static final int VERSION_CHECK_FLAG = 2;
+
   public static RowFrame readFrom(ByteReader reader) {
+    long subscription = reader.readVarLong();
+    long sequence = reader.readVarLong();
+    int checkFlags = reader.readByte();
     return new RowFrame(
-        reader.readVarLong(),
-        reader.readVarLong(),
+        subscription,
+        sequence,
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readBoolean(),
+        (checkFlags & POSITION_CHECK_FLAG) != 0,
+        (checkFlags & VERSION_CHECK_FLAG) != 0,
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readSizedWords(),
@@ -81,10 +92,11 @@ public record RowFrame(
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(subscription);
     writer.writeVarLong(sequence);
+    writer.writeByte(
+        (isPositionCheck ? POSITION_CHECK_FLAG : 0) | (needsVersionCheck ? VERSION_CHECK_FLAG : 0));
     writer.writeBoolean(isNotice);
     writer.writeBoolean(isSnapshotComplete);
     writer.writeBoolean(needsImmediateConfirmation);
-    writer.writeBoolean(isPositionCheck);
     writer.writeBoolean(isCurrent);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);

@@ -115,6 +115,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
   private boolean hasRecoveredAfterLeaderChange;
+  private boolean hasPassedVersionCheck;
   private boolean mayFollowUncleanElection;
 
   /**
@@ -192,9 +193,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return isRestoreVerified && cursors.hasRetainedCheckpoint();
   }
 
-  /** Returns whether a head of the barrier came with {@link TruncationStatus#POSSIBLE}. */
+  /** Returns whether a head of the barrier came before a truncation was excluded. */
   public boolean hasRecoveredAfterLeaderChange() {
     return hasRecoveredAfterLeaderChange;
+  }
+
+  /** Declares that no result topic shows a truncation that such a head may follow. */
+  public void recordVersionCheck() {
+    hasPassedVersionCheck = true;
   }
 
   /** Returns whether that head's topic permits unclean elections. */
@@ -414,6 +420,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         backupCursors.getPendingCursor(partition),
         isRecovering(partition),
         uncheckedPartitions.get(partition),
+        hasRecoveredAfterLeaderChange && !hasPassedVersionCheck,
         isRecovering(partition) && isRestoring);
   }
 
@@ -518,12 +525,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       return;
     }
     long cursor = cursors.get(partition);
-    if (progress.truncation().isPossible() && isRecovering(partition)) {
+    if (progress.truncation().requiresVersionCheck() && isRecovering(partition)) {
       hasRecoveredAfterLeaderChange = true;
       mayFollowUncleanElection |=
           progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;
     }
-    boolean isTruncationExcluded = progress.truncation() == TruncationStatus.EXCLUDED;
+    boolean isTruncationExcluded = progress.truncation().isExcludedByCursors();
     if (isTruncationExcluded || isRecovering(partition)) {
       uncheckedPartitions.set(partition, !isTruncationExcluded);
     }

@@ -189,6 +189,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
     return subscriptions.hasUnansweredEdges();
   }
 
+  /** Returns the edge of {@code sender}, or a negative number if it has none. */
+  public int findEdge(TaskId sender) {
+    return senders.findEdge(sender);
+  }
+
   public int getEdgeCount() {
     return senders.size();
   }

@@ -76,6 +76,9 @@ public final class RowSender {
   /** The edges whose last frame is such a frame. */
   private final BitSet edgesWithSentCheck = new BitSet(0);
 
+  /** The edges that have yet to confirm a {@link RowFrame#needsVersionCheck} frame. */
+  private final BitSet edgesWithUncheckedVersions = new BitSet(0);
+
   private boolean hasLongCommitInterval;
   private boolean isSnapshotUrgent;
   private int maxFrameBytes;
@@ -115,6 +118,11 @@ public final class RowSender {
   /** While reads wait for the snapshots, no frame of those waits for a long commit interval. */
   public void setSnapshotUrgent(boolean isSnapshotUrgent) {
     this.isSnapshotUrgent = isSnapshotUrgent;
+  }
+
+  /** Sets {@link RowFrame#needsVersionCheck} on every edge. It must precede the first frame. */
+  public void requireVersionChecks() {
+    edgesWithUncheckedVersions.set(0, receivers.size());
   }
 
   public UnconfirmedRows getRows() {
@@ -202,6 +210,7 @@ public final class RowSender {
     }
     boolean isPositionChecked = status.confirmedSequence() > 0;
     if (match != Subscribers.Match.STALE && isPositionChecked && context.getLease().isValid()) {
+      edgesWithUncheckedVersions.clear(edge);
       rows.raiseConfirmedPosition(edge, status.resultPosition());
       if (subscriptionOffsets[edge] == null) {
         subscriptionOffsets[edge] = status.resultPosition().offsets();
@@ -443,6 +452,7 @@ public final class RowSender {
             isSnapshotSent(edge),
             hasMoreRows,
             !isNotice && edgesWithSentCheck.get(edge),
+            !isNotice && edgesWithUncheckedVersions.get(edge),
             isCurrent && isDrained,
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,

@@ -8,7 +8,6 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.Message;
-import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
@@ -50,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * <p>It confirms the frames of a transaction one commit interval after its commit. Owners answer a
  * confirmation with their next frame, so their frames arrive together and share a transaction.
  */
-public final class SinkTask implements Task, RowReceiver.Listener {
+public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
 
   /** The size at which a transaction ends, as a multiple of the size limit of a frame. */
@@ -74,6 +73,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   private final RowReceiver owners;
 
   private final SnapshotFilter filter;
+  private final VersionCheck versionCheck;
   private final PoolAccount memory;
   private final long[] unconfirmedFrameBytes;
   private final long commitIntervalNanos;
@@ -135,6 +135,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
             owners,
             this::addReadyFrame,
             this::handleScanFailure);
+    this.versionCheck = new VersionCheck(context, writer, owners, scanStepCount, this);
   }
 
   @Override
@@ -148,10 +149,12 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   @Override
   public void handleMessage(Message message) {
-    if (message.header().type() != MessageType.ROW_FRAME) {
-      throw new FormatException("a sink task got a message of type " + message.header().type());
+    switch (message.header().type()) {
+      case ROW_FRAME -> owners.handleFrame(message);
+      case VERSION_REPLY -> versionCheck.handleReply(message);
+      default ->
+          throw new FormatException("a sink task got a message of type " + message.header().type());
     }
-    owners.handleFrame(message);
   }
 
   @Override
@@ -171,6 +174,19 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   @Override
+  public void handleCheckedFrame(int edge, RowFrame frame) {
+    filter.addFrame(edge, frame);
+  }
+
+  @Override
+  public void handleLowerVersion() {
+    throw new PermanentFailureException(
+        "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
+            .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
+        Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+  }
+
+  @Override
   public ResultPosition getResultPosition() {
     return checkedWriter.getPosition();
   }
@@ -186,10 +202,16 @@ public final class SinkTask implements Task, RowReceiver.Listener {
       return state == SinkState.UNINITIALIZED ? maybeInitialize(nowNanos) : Clock.NEVER;
     }
     long deadline =
-        filter.maybeStartScan(
-            nowNanos,
-            this::isInOpenTransaction,
-            positionCheckCount > 0 || owners.hasUnansweredEdges());
+        versionCheck.hasFrames()
+            ? versionCheck.step(
+                nowNanos, checkedWriter.getPosition().offsets(), this::isInOpenTransaction)
+            : Clock.NEVER;
+    boolean expectsFirstFrames =
+        positionCheckCount > 0 || versionCheck.hasFrames() || owners.hasUnansweredEdges();
+    deadline =
+        Math.min(
+            deadline,
+            filter.maybeStartScan(nowNanos, this::isInOpenTransaction, expectsFirstFrames));
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
     if (state == SinkState.ENCODED) {
       commitBatch(Objects.requireNonNull(encoded));
@@ -300,6 +322,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
               } else if (precedesTakeover(frame.confirmedPosition())
                   && !owners.isSubscribedToAllRows(edge)) {
                 owners.subscribeToAllRows(edge, checkedWriter.getRetainedPosition());
+              } else if (frame.needsVersionCheck()) {
+                versionCheck.addFrame(edge, frame);
               } else {
                 filter.addFrame(edge, frame);
               }
@@ -435,10 +459,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
 
   private void commitBatch(ResultEncoder.Transaction transaction) {
     if (transaction.hasLowerVersion()) {
-      throw new PermanentFailureException(
-          "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
-              .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
-          Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
+      handleLowerVersion();
     }
     ResultBatch batch = transaction.batch();
     if (batch.getRecordCount() == 0) {
@@ -550,7 +571,8 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   }
 
   /** A scan outlives the subscriptions. If it fails meanwhile, the initialization resumes it. */
-  private void handleScanFailure(Exception failure) {
+  @Override
+  public void handleScanFailure(Exception failure) {
     if (state.isSubscribed()) {
       handleReadFailure(failure);
     }
@@ -597,7 +619,7 @@ public final class SinkTask implements Task, RowReceiver.Listener {
   /** A batch counts twice, because the writer copies it into Kafka's format. */
   private long computeUsedBytes() {
     long byteCount = encoded == null ? reservedBytes : 2L * encoded.batch().getSizeBytes();
-    return byteCount + Arrays.stream(unconfirmedFrameBytes).sum();
+    return byteCount + versionCheck.computeUsedBytes() + Arrays.stream(unconfirmedFrameBytes).sum();
   }
 
   private void confirmFrame(SinkFrame written) {

@@ -8,7 +8,6 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.SourceProgress;
-import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -73,10 +72,7 @@ public final class ReplayTask implements Backfill.Listener {
     this.gaps = new PartitionGaps(context.getTopology(), partition);
     this.receivers = new Receivers(context, basis.leaderEpochs());
     this.evidence =
-        new TruncationEvidence(
-            context,
-            basis.checkedLeaderEpoch(),
-            basis.progress().truncation() == TruncationStatus.EXCLUDED);
+        new TruncationEvidence(context, basis.checkedLeaderEpoch(), basis.progress().truncation());
     this.input =
         RepairedPartition.openPartition(
             context.getServices().connectors(), context.getTopology(), partition);

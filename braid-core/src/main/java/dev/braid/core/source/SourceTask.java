@@ -188,7 +188,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         metadata.checkedLeaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
             ? Math.max(0, leaderEpochs.createCheck().leaderEpoch())
             : metadata.checkedLeaderEpoch();
-    this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, /* isExcluded= */ false);
+    this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, TruncationStatus.CHECKING);
     this.storedHead = findStoredHead();
     if (EmitLimit.isFinalLimit(inheritedLimit, position)) {
       finalHead = position;
@@ -233,7 +233,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       if (!halt.isServing()) {
         return;
       }
-    } else if (!evidence.isExcluded()) {
+    } else if (!evidence.isFinal()) {
       evidence.recordStatus(
           message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
       updateTruncationStatus();
@@ -707,7 +707,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   private void updateTruncationStatus() {
-    if (!evidence.isExcluded() && evidence.updateStatus(this::checkCursorsThrough)) {
+    if (!evidence.isFinal() && evidence.updateStatus(this::checkCursorsThrough)) {
       sender.requestNotices();
     }
   }
@@ -731,7 +731,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         context.getTopology().countSources(),
         isCurrent,
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
-        exactHead.isPresent() ? TruncationStatus.EXCLUDED : evidence.getStatus(),
+        exactHead.isPresent() ? evidence.getStatusForExactHead() : evidence.getStatus(),
         exactHead.isPresent() ? List.of() : evidence.listSilentPartialTasks(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));

@@ -33,6 +33,9 @@ final class TruncationEvidence {
 
   private final BitSet recoveredReceivers = new BitSet(0);
 
+  /** The owners that have passed their barrier, and have no unfinished version check. */
+  private final BitSet checkedOwners = new BitSet(0);
+
   /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
   private boolean hasSurvivingOwner;
 
@@ -42,14 +45,15 @@ final class TruncationEvidence {
   private int checkedLeaderEpoch;
   private TruncationStatus status;
 
-  TruncationEvidence(TaskContext context, int checkedLeaderEpoch, boolean isExcluded) {
+  TruncationEvidence(TaskContext context, int checkedLeaderEpoch, TruncationStatus knownStatus) {
     this.context = context;
     this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
     this.checkedLeaderEpoch = checkedLeaderEpoch;
-    this.status =
-        isExcluded || context.isFirstEpoch()
-            ? TruncationStatus.EXCLUDED
-            : TruncationStatus.CHECKING;
+    if (context.isFirstEpoch()) {
+      this.status = TruncationStatus.EXCLUDED;
+    } else {
+      this.status = knownStatus.isExcludedByCursors() ? knownStatus : TruncationStatus.CHECKING;
+    }
   }
 
   TruncationStatus getStatus() {
@@ -76,8 +80,19 @@ final class TruncationEvidence {
     return highestCursor;
   }
 
+  /** Returns whether the cursors exclude a truncation. */
   boolean isExcluded() {
+    return status.isExcludedByCursors();
+  }
+
+  /** Returns whether the result topics exclude it too, so that the status is final. */
+  boolean isFinal() {
     return status == TruncationStatus.EXCLUDED;
+  }
+
+  /** An exact head (R14) needs no further cursor, but says nothing about the result topics. */
+  TruncationStatus getStatusForExactHead() {
+    return isFinal() ? status : TruncationStatus.EXCLUDED_BY_CURSORS;
   }
 
   /** Returns the last leader epoch that is known to hold all records that were sent before it. */
@@ -87,7 +102,7 @@ final class TruncationEvidence {
 
   /** Declares that the leader of {@code leaderEpoch} holds all records that the source has read. */
   void recordCheckedLeader(int leaderEpoch) {
-    if (isExcluded()) {
+    if (isFinal()) {
       checkedLeaderEpoch = Math.max(0, leaderEpoch);
     }
   }
@@ -108,6 +123,9 @@ final class TruncationEvidence {
     knownReceivers.set(index.getReceiver(receiver));
     if (!report.isRecovering()) {
       recoveredReceivers.set(index.getReceiver(receiver));
+      if (receiver.kind() == TaskKind.AGGREGATE && !report.isCheckingVersions()) {
+        checkedOwners.set(index.getReceiver(receiver));
+      }
       hasSurvivingOwner |= receiver.kind() == TaskKind.AGGREGATE && !report.mayBeTruncated();
     }
     if (report.leaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH
@@ -122,7 +140,7 @@ final class TruncationEvidence {
    * @param isCheckedThrough whether all cursors up to its argument match the partition's records
    */
   boolean updateStatus(LongPredicate isCheckedThrough) {
-    if (isExcluded() || cursorDeadlineNanos == Clock.NEVER) {
+    if (isFinal() || cursorDeadlineNanos == Clock.NEVER) {
       return false;
     }
     TruncationStatus previous = status;
@@ -130,10 +148,12 @@ final class TruncationEvidence {
         hasSurvivingOwner
             || containsAll(knownReceivers)
             || (!permitsUncleanElection && context.getNanos() >= cursorDeadlineNanos);
-    if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor.offset())) {
+    if (isExcluded()) {
+      status = computeExcludedStatus();
+    } else if (!hasEnoughCursors || !isCheckedThrough.test(highestCursor.offset())) {
       status = TruncationStatus.CHECKING;
     } else if (hasSurvivingOwner || containsAll(recoveredReceivers)) {
-      status = TruncationStatus.EXCLUDED;
+      status = computeExcludedStatus();
     } else {
       status =
           permitsUncleanElection
@@ -141,6 +161,13 @@ final class TruncationEvidence {
               : TruncationStatus.POSSIBLE;
     }
     return status != previous;
+  }
+
+  /** The cursor of a surviving owner can trail the rows that another owner has published. */
+  private TruncationStatus computeExcludedStatus() {
+    return checkedOwners.cardinality() == index.viewCount() * index.aggregateCount()
+        ? TruncationStatus.EXCLUDED
+        : TruncationStatus.EXCLUDED_BY_CURSORS;
   }
 
   private boolean containsAll(BitSet receivers) {

@@ -34,6 +34,8 @@ class PacketFuzzTest {
       case DELTA_STATUS -> DeltaStatus.readFrom(message.payload());
       case ROW_STATUS -> RowStatus.readFrom(message.payload());
       case REPLAY_REFUSAL -> ReplayRefusal.readFrom(message.payload());
+      case VERSION_QUERY -> VersionQuery.readFrom(message.payload());
+      case VERSION_REPLY -> VersionReply.readFrom(message.payload());
       default -> {}
     }
   }

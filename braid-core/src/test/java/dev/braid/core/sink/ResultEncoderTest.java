@@ -85,6 +85,7 @@ class ResultEncoderTest {
             false,
             false,
             false,
+            false,
             0,
             new long[0],
             ResultPosition.NONE,
