@@ -373,3 +373,10 @@ Two cases failed with another checkpoint schedule. Traces of the captured and re
 
 `LostStateScheduleTest.taskStopsIfKafkaDeletesTheSampleOfADiscardedHotSet` asserted a stop that [no longer happens](bugs/backup-needs-earlier-records.md#pinned-hot-sets).
 `BackupHotSetTest.sourceKeepsTheHotSetsAtTheCursorOfABackup` has the same deletion and restart, and demands exact rows without a repair.
+
+## The timeout of the version check
+
+These tests were never in a release. They changed with [the timeout of 1 s](input-truncation.md#the-wait-for-a-sink).
+
+- `readsWaitForASinkThatSubscribesLate` now restarts all owners. Its schedule with a surviving owner is the expected failure `silentSinkHidesNoLossAfterAPartialFailure`.
+- `readsWaitWhileTheCheckMakesProgress` has scans of 250 ms in place of 1 s, so that each is shorter than the timeout and their sum is longer.

@@ -100,7 +100,22 @@ Option 6 [cannot be made cheap](known-issues-audit.md#input-offsets-in-each-tran
   After a gap of an earlier release, only a key's last record counts.
 
 The steady path has no new message and no new byte, because both new flags share a byte with an existing one. The loss of a machine without an election starts no check. After an election, the costs are those
-of option 5. They are calculated, not measured. An owner that recovers together with a source also withholds reads for up to 10 s if its sink or one of its partial tasks is down, which a surviving owner used to prevent.
+of option 5. They are calculated, not measured.
+
+### The wait for a sink
+
+The first version withheld an owner's reads for up to 10 s if its sink or one of its partial tasks was down, also where a surviving owner used to prevent any wait. That took a new exception to the promises.
+A review reduced this timeout to 1 s without progress, which is within P3's 2 s. The 10 s remain only after a restart of all owners, as before the check.
+
+| Failure | Check | Reads of the recovering owner |
+| --- | --- | --- |
+| No election since the source's last stored leader epoch | None | No wait |
+| An election beside a running source | None | No wait |
+| An election while the source is down, and some owner keeps running | For each owner that recovers before all owners have passed it | The scan and one transaction, or 1 s without progress |
+| The same, and all owners restart | For all owners | The same, or 10 s without progress |
+
+An owner that keeps running never waits. The check cannot be left out after clean elections: Kafka's responses are the same if all in-sync replicas have lost their last records, and only the topic differs.
+The price of the shorter timeout is `silentSinkHidesNoLossAfterAPartialFailure`, which is the known case of [evidence in a silent task](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
 
 To look for false alarms, the check was forced after every restart of an owner. No seed of `SeedRunTest` then reported a loss. But in the first version, one failover seed delayed a row by 19 s.
 That version held the first frame while a hot key waited for its partial task. The owner now adds such a key to its snapshot, which the sink compares as before, and the seed passes.

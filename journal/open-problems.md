@@ -12,13 +12,11 @@ The row numbers are those of [the audit](known-issues-audit.md#open).
 | --- | --- | --- |
 | "Set aside the fixes for the state of earlier releases" | Rows 10, 29 and 35, replays of stored gaps that hide no event, and the mutation of a gap's markers | Random seeds, the cost of row 35's comparison, and a second reader for the changed cause in `ownerThatPrecedesItsStoredGapStops` |
 | "Set aside the hot sets at backup cursors and three stricter checks" | Both listed cases of row 20, a proof for row 22, and strict checks of second loads, unrecorded losses and the margin | Tests on real processes, and a second reader for the proof. Row 20 keeps a case: 4,096 changes beside a lagging receiver. |
-| "Set aside the check of versions against the result topic" | Row 1's four expected failures pass | A model, real Kafka, and a review of its wait of up to 10 s, which it adds to the promises' exceptions. New events can still hide a loss. |
 
 ## Losses and wrong answers
 
 [Three of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
 
-- A sink does not compare a key that [only lost events have changed](bugs/input-truncation-lowers-versions.md#evidence-in-the-result-topic-alone).
 - A [very old row of an unexpired window](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) is deleted and repeated while no coordinator runs its job.
 - A source does not keep the hot sets at its receivers' backups, so a restore can need the block before a cursor.
 

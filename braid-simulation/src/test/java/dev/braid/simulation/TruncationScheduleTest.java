@@ -477,14 +477,26 @@ class TruncationScheduleTest {
 
   @Test
   void readsWaitForASinkThatSubscribesLate() {
-    loseEventsAfterCheckpoint(2, true);
+    loseEventsAfterCheckpoint(2, false);
     var statuses = job.holdPackets(MessageType.ROW_STATUS, List.of(job.sink));
-    job.simulation.runFor(8 * SECOND);
+    job.assertKeyStaysUnavailable(8 * SECOND);
 
     statuses.dropItems();
 
     assertReadsWaitForSinkFailure();
     assertThat(getLastResultVersion(job.key)).isEqualTo(7);
+  }
+
+  /** The owner gets the same messages as after a clean election, where P3 limits its wait. */
+  @Test
+  void silentSinkHidesNoLossAfterAPartialFailure() {
+    loseEventsAfterCheckpoint(2, true);
+    job.holdPackets(MessageType.ROW_STATUS, List.of(job.sink));
+
+    expectFailure(
+        "Rows can cover less after Kafka loses input while the tasks fail too",
+        "OK with version 2 lacks 5 events",
+        () -> job.simulation.runFor(8 * SECOND));
   }
 
   /** The lost events were split, and the snapshot of their partial task changes no slot. */

@@ -59,16 +59,56 @@ class VersionCheckScheduleTest {
     job.assertConverges();
   }
 
-  /** Each scan takes 1 s, so the whole check outlasts the timeout of 10 s. */
+  @Test
+  void failoverWithoutAnElectionStartsNoCheck() {
+    job.produceColdEvents(0, 200);
+    job.simulation.runFor(3 * SECOND);
+
+    job.restartTasks(SOURCE, job.owner);
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(job.countPath(SCANNED_RECORDS)).isZero();
+    job.assertConverges();
+  }
+
+  @Test
+  void electionBesideARunningSourceStartsNoCheck() {
+    job.produceColdEvents(0, 200);
+    job.simulation.runFor(3 * SECOND);
+
+    restartAfterElection(job.owner);
+    job.simulation.runFor(3 * SECOND);
+
+    assertThat(job.countPath(SCANNED_RECORDS)).isZero();
+    job.assertConverges();
+  }
+
+  @Test
+  void sinkThatIsDownDelaysReadsByLessThanTwoSeconds() {
+    job.produceKeyEvents(5);
+    job.simulation.runFor(3 * SECOND);
+    job.faults.restartTask(job.sink, 20 * SECOND);
+    restartAfterElection(SOURCE, job.owner);
+    job.runUntilEpoch(job.owner, 2);
+    job.runUntilRunning(job.owner);
+
+    job.simulation.runFor(1500 * MILLISECOND);
+
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
+    assertThat(job.getState(job.sink)).isNotEqualTo(TaskState.RUNNING);
+  }
+
+  /** Each scan takes 250 ms, so the whole check outlasts the timeout of 1 s. */
   @Test
   void readsWaitWhileTheCheckMakesProgress() {
     job.produceColdEvents(0, 200);
     job.simulation.runFor(3 * SECOND);
     var scans = job.holdKafkaRequests(job.sink, "scan");
     restartAfterElection(SOURCE, job.owner);
+    job.runUntilHeld(scans);
 
     for (int round = 0; round < 16; round++) {
-      job.assertKeyStaysUnavailable(SECOND);
+      job.assertKeyStaysUnavailable(250 * MILLISECOND);
       var nextScans = job.holdKafkaRequests(job.sink, "scan");
       scans.releaseItems();
       scans = nextScans;

@@ -21,6 +21,12 @@ final class LostInputBarrier {
   /** Without this limit, a sink that is down would keep its owners from recovering. */
   private static final long SINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /**
+   * Applies if another owner has kept running. The owner is then part of a partial failure, in
+   * which a sink that is down must delay no read by 2 s (P3).
+   */
+  private static final long PARTIAL_FAILURE_SINK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final TaskContext context;
   private final DeltaReceiver deltas;
   private final SinkOutput[] outputs;
@@ -88,10 +94,14 @@ final class LostInputBarrier {
     if (!isWaitingForSinks()) {
       return Clock.NEVER;
     }
+    long timeoutNanos =
+        deltas.hasRecoveredWithAllOwners()
+            ? SINK_TIMEOUT_NANOS
+            : PARTIAL_FAILURE_SINK_TIMEOUT_NANOS;
     deadlineNanos =
         deltas.mayFollowUncleanElection()
             ? Clock.NEVER
-            : Math.min(deadlineNanos, nowNanos + SINK_TIMEOUT_NANOS);
+            : Math.min(deadlineNanos, nowNanos + timeoutNanos);
     isComparisonOver =
         nowNanos >= deadlineNanos
             || Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed);

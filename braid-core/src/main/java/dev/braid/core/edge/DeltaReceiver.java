@@ -115,6 +115,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
   private boolean hasRecoveredAfterLeaderChange;
+  private boolean hasRecoveredWithAllOwners;
   private boolean hasPassedVersionCheck;
   private boolean mayFollowUncleanElection;
 
@@ -196,6 +197,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** Returns whether a head of the barrier came before a truncation was excluded. */
   public boolean hasRecoveredAfterLeaderChange() {
     return hasRecoveredAfterLeaderChange;
+  }
+
+  /** Returns whether the source of such a head knew of no owner that had kept running. */
+  public boolean hasRecoveredWithAllOwners() {
+    return hasRecoveredWithAllOwners;
   }
 
   /** Declares that no result topic shows a truncation that such a head may follow. */
@@ -527,6 +533,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     long cursor = cursors.get(partition);
     if (progress.truncation().requiresVersionCheck() && isRecovering(partition)) {
       hasRecoveredAfterLeaderChange = true;
+      hasRecoveredWithAllOwners |= progress.truncation().isPossible();
       mayFollowUncleanElection |=
           progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;
     }
