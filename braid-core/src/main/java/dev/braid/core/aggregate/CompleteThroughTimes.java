@@ -2,7 +2,7 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.edge.DeltaReceiver;
-import dev.braid.core.task.Cadence;
+import dev.braid.core.task.SendIntervals;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -82,10 +82,10 @@ final class CompleteThroughTimes {
   void startPublishing(long nowNanos) {
     if (readDeadlineNanos == Clock.NEVER) {
       // A time takes one notice from a source, and another from a partial task.
-      Cadence cadence = context.getCadence();
+      SendIntervals intervals = context.getSendIntervals();
       readDeadlineNanos =
-          cadence.getNextNoticeNanos(
-              cadence.getNextNoticeNanos(cadence.getNextNoticeNanos(nowNanos)));
+          intervals.getNextNoticeNanos(
+              intervals.getNextNoticeNanos(intervals.getNextNoticeNanos(nowNanos)));
     }
   }
 

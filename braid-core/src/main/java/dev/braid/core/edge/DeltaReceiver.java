@@ -23,10 +23,10 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.StoredCursors;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.task.Cadence;
 import dev.braid.core.task.CheckpointBudget;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
+import dev.braid.core.task.SendIntervals;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.TaskStore;
@@ -169,7 +169,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     laggingPartitions.set(0, cursors.size(), !context.isFirstEpoch());
     barrier = new Barrier(cursors.size());
     subscriptions.subscribeAll(cursors.size());
-    nextRecoveryStatusNanos = context.getCadence().getNextNoticeNanos(context.getNanos());
+    nextRecoveryStatusNanos = context.getSendIntervals().getNextNoticeNanos(context.getNanos());
   }
 
   public boolean isStarted() {
@@ -312,8 +312,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     }
     deferredFrames.applyFrames();
     if (restoredTimeNanos == Clock.NEVER && hasPassedBarrier()) {
-      Cadence cadence = context.getCadence();
-      restoredTimeNanos = cadence.getNextNoticeNanos(cadence.getNextNoticeNanos(nowNanos));
+      SendIntervals intervals = context.getSendIntervals();
+      restoredTimeNanos = intervals.getNextNoticeNanos(intervals.getNextNoticeNanos(nowNanos));
     }
     if (!partitionsAwaitingCredit.isEmpty() && !deferredFrames.isRefusingDeltas()) {
       for (int partition : partitionsAwaitingCredit.stream().toArray()) {
@@ -485,7 +485,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       return Clock.NEVER;
     }
     if (nowNanos >= nextRecoveryStatusNanos) {
-      nextRecoveryStatusNanos = context.getCadence().getNextNoticeNanos(nowNanos);
+      nextRecoveryStatusNanos = context.getSendIntervals().getNextNoticeNanos(nowNanos);
       barrier.forEachPending(subscriptions::sendStatus);
     }
     return nextRecoveryStatusNanos;

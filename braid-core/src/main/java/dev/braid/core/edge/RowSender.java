@@ -294,7 +294,7 @@ public final class RowSender {
   public long sendRows(long nowNanos, long completeThroughMillis) {
     boolean isNoticeDue = nowNanos >= nextNoticeNanos;
     if (isNoticeDue) {
-      nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
+      nextNoticeNanos = context.getSendIntervals().getNextNoticeNanos(nowNanos);
     }
     boolean isLoadPollDue = nowNanos >= nextLoadPollNanos;
     boolean isFullPollDue = isLoadPollDue && nowNanos >= nextFullPollNanos;

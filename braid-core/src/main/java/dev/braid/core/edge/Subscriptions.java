@@ -107,8 +107,9 @@ final class Subscriptions {
   void subscribe(int edge) {
     replaceSubscription(edge);
     unsentEdges.set(edge);
-    retryIntervalNanos = context.getCadence().getRetryIntervalNanos();
-    nextRetryNanos = context.getCadence().getNextRetryNanos(context.getNanos(), retryIntervalNanos);
+    retryIntervalNanos = context.getSendIntervals().getRetryIntervalNanos();
+    nextRetryNanos =
+        context.getSendIntervals().getNextRetryNanos(context.getNanos(), retryIntervalNanos);
   }
 
   /**
@@ -121,14 +122,14 @@ final class Subscriptions {
     if (nowNanos >= lossPeriodEndNanos) {
       lossyEdges.clear();
     }
-    lossPeriodEndNanos = nowNanos + 2 * context.getCadence().getMaxRetryIntervalNanos();
+    lossPeriodEndNanos = nowNanos + 2 * context.getSendIntervals().getMaxRetryIntervalNanos();
     if (!lossyEdges.get(edge)) {
       lossyEdges.set(edge);
       subscribe(edge);
       return;
     }
     if (unansweredEdges.isEmpty()) {
-      nextRetryNanos = context.getCadence().getNextRetryNanos(nowNanos, retryIntervalNanos);
+      nextRetryNanos = context.getSendIntervals().getNextRetryNanos(nowNanos, retryIntervalNanos);
     }
     replaceSubscription(edge);
   }
@@ -168,7 +169,7 @@ final class Subscriptions {
   }
 
   void sendAllStatuses() {
-    nextStatusNanos = context.getCadence().getNextStatusNanos(context.getNanos());
+    nextStatusNanos = context.getSendIntervals().getNextStatusNanos(context.getNanos());
     for (int edge = 0; edge < serialNumbers.length; edge++) {
       if (!isClosed(edge)) {
         sendStatus(edge);
@@ -190,8 +191,8 @@ final class Subscriptions {
     }
     if (nowNanos >= nextRetryNanos) {
       retryIntervalNanos =
-          Math.min(2 * retryIntervalNanos, context.getCadence().getMaxRetryIntervalNanos());
-      nextRetryNanos = context.getCadence().getNextRetryNanos(nowNanos, retryIntervalNanos);
+          Math.min(2 * retryIntervalNanos, context.getSendIntervals().getMaxRetryIntervalNanos());
+      nextRetryNanos = context.getSendIntervals().getNextRetryNanos(nowNanos, retryIntervalNanos);
       unansweredEdges.stream().forEach(this::sendStatus);
     }
     return Math.min(nextStatusNanos, nextRetryNanos);

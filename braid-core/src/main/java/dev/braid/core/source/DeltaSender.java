@@ -208,7 +208,7 @@ final class DeltaSender {
     }
     boolean hasMoreToReplay = replayBatches();
     if (nowNanos >= nextNoticeNanos) {
-      nextNoticeNanos = context.getCadence().getNextNoticeNanos(nowNanos);
+      nextNoticeNanos = context.getSendIntervals().getNextNoticeNanos(nowNanos);
       header = null;
       sendNotices();
       trimOffset = Math.max(trimOffset, Math.min(endOffset, receivers.findLowestNeededOffset()));

@@ -188,7 +188,7 @@ final class LiveReader {
   /** Sends the open batch, if there is one. */
   private void flushBatch(long nowNanos) {
     if (builder != null && !builder.isEmpty()) {
-      nextFlushNanos = context.getCadence().getNextFlushNanos(nowNanos);
+      nextFlushNanos = context.getSendIntervals().getNextFlushNanos(nowNanos);
       sender.sendBatch(builder.finishBatch());
       setBuilderBytes(builder.getMemoryBytes());
     }

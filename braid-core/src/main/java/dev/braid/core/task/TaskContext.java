@@ -27,7 +27,7 @@ public final class TaskContext {
   private final int epoch;
   private final Consumer<Runnable> eventHandler;
   private final KeyRouter router;
-  private Cadence cadence;
+  private SendIntervals intervals;
   private CheckpointBudget checkpointBudget;
   private JobPlacement placement;
   private JobTopology topology;
@@ -57,7 +57,7 @@ public final class TaskContext {
     this.epoch = epoch;
     this.eventHandler = eventHandler;
     this.router = new KeyRouter(placement.getTopology());
-    this.cadence = createCadence(services, placement);
+    this.intervals = createSendIntervals(services, placement);
     this.checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
     this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
   }
@@ -86,8 +86,8 @@ public final class TaskContext {
     return services.settings();
   }
 
-  public Cadence getCadence() {
-    return cadence;
+  public SendIntervals getSendIntervals() {
+    return intervals;
   }
 
   public CheckpointBudget getCheckpointBudget() {
@@ -123,7 +123,7 @@ public final class TaskContext {
   public void setPlacement(JobPlacement placement) {
     this.placement = placement;
     this.topology = selectTopology(placement, id);
-    cadence = createCadence(services, placement);
+    intervals = createSendIntervals(services, placement);
     checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
   }
 
@@ -203,8 +203,8 @@ public final class TaskContext {
     return id.kind() == TaskKind.SOURCE ? job.selectGroup(id.stage()) : job;
   }
 
-  private static Cadence createCadence(LoopServices services, JobPlacement placement) {
-    return new Cadence(
+  private static SendIntervals createSendIntervals(LoopServices services, JobPlacement placement) {
+    return new SendIntervals(
         services.settings(),
         placement.getTopology(),
         placement.countWorkers(),

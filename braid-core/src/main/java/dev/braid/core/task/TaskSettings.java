@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The intervals and limits of the data plane. None of them affects routing or results, so workers
- * may differ in them. {@link Cadence} stretches some intervals for a large job.
+ * may differ in them. {@link SendIntervals} stretches some intervals for a large job.
  *
  * @param flushIntervalNanos the period of the batches of a busy source, and of the frames of a
  *     partial task

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class CadenceTest {
+class SendIntervalsTest {
   private static final long MILLISECOND = 1_000_000;
 
   @ParameterizedTest
@@ -25,17 +25,17 @@ class CadenceTest {
   })
   void intervalsGrowWithTheNumbersOfReceiversAndWorkers(
       int aggregateCount, int workerCount, long flushMillis, long noticeMillis, long statusMillis) {
-    Cadence cadence = createCadence(aggregateCount, workerCount, "a:1");
+    SendIntervals intervals = createSendIntervals(aggregateCount, workerCount, "a:1");
 
-    assertThat(measurePeriodMillis(cadence::getNextFlushNanos)).isEqualTo(flushMillis);
-    assertThat(measurePeriodMillis(cadence::getNextNoticeNanos)).isEqualTo(noticeMillis);
-    assertThat(measurePeriodMillis(cadence::getNextStatusNanos)).isEqualTo(statusMillis);
+    assertThat(measurePeriodMillis(intervals::getNextFlushNanos)).isEqualTo(flushMillis);
+    assertThat(measurePeriodMillis(intervals::getNextNoticeNanos)).isEqualTo(noticeMillis);
+    assertThat(measurePeriodMillis(intervals::getNextStatusNanos)).isEqualTo(statusMillis);
   }
 
   @Test
   void completeThroughOfTheLargestJobAgesByLessThanTwoSeconds() {
     long noticeMillis =
-        measurePeriodMillis(createCadence(90_000, 10_000, "a:1")::getNextNoticeNanos);
+        measurePeriodMillis(createSendIntervals(90_000, 10_000, "a:1")::getNextNoticeNanos);
 
     assertThat(TaskSettings.DEFAULT.progressIntervalNanos() / MILLISECOND + 2 * noticeMillis)
         .isLessThan(2000);
@@ -44,23 +44,23 @@ class CadenceTest {
   @Test
   void retriesShareTicksOnlyInALargeCluster() {
     long intervalNanos = 640 * MILLISECOND;
-    Cadence large = createCadence(3000, 300, "a:1");
+    SendIntervals large = createSendIntervals(3000, 300, "a:1");
     long tickNanos = large.getNextRetryNanos(0, intervalNanos);
 
     assertThat(large.getNextRetryNanos(tickNanos + 100 * MILLISECOND, intervalNanos))
         .isEqualTo(tickNanos + intervalNanos);
-    assertThat(createCadence(8, 4, "a:1").getNextRetryNanos(7, intervalNanos))
+    assertThat(createSendIntervals(8, 4, "a:1").getNextRetryNanos(7, intervalNanos))
         .isEqualTo(7 + intervalNanos);
   }
 
   @Test
   void tasksOfOneWorkerMeetAtATickThatOtherWorkersDoNotShare() {
-    long tickNanos = createCadence(8, 4, "a:1").getNextNoticeNanos(0);
+    long tickNanos = createSendIntervals(8, 4, "a:1").getNextNoticeNanos(0);
     long nextTickNanos = tickNanos + 250 * MILLISECOND;
 
-    assertThat(createCadence(8, 4, "a:1").getNextNoticeNanos(tickNanos + 100 * MILLISECOND))
+    assertThat(createSendIntervals(8, 4, "a:1").getNextNoticeNanos(tickNanos + 100 * MILLISECOND))
         .isEqualTo(nextTickNanos);
-    assertThat(createCadence(8, 4, "b:1").getNextNoticeNanos(tickNanos))
+    assertThat(createSendIntervals(8, 4, "b:1").getNextNoticeNanos(tickNanos))
         .isNotEqualTo(nextTickNanos);
   }
 
@@ -69,8 +69,9 @@ class CadenceTest {
     return (findNextNanos.applyAsLong(tickNanos) - tickNanos) / MILLISECOND;
   }
 
-  private static Cadence createCadence(int aggregateCount, int workerCount, String address) {
-    return new Cadence(
+  private static SendIntervals createSendIntervals(
+      int aggregateCount, int workerCount, String address) {
+    return new SendIntervals(
         TaskSettings.DEFAULT,
         SampleTopologies.createTopology(Parallelism.ofAggregateCount(aggregateCount), 4, 4),
         workerCount,

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * an entry for each receiver. All tasks of a worker use the same ticks, so that their messages
  * share packets. See journal/pairs-of-tasks.md and journal/many-machines.md.
  */
-public final class Cadence {
+public final class SendIntervals {
   private static final int RECEIVERS_PER_FLUSH_FACTOR = 128;
   private static final int WORKERS_PER_FLUSH_FACTOR = 8;
   private static final int MAX_FLUSH_FACTOR = 8;
@@ -33,7 +33,8 @@ public final class Cadence {
   private final int noticeFactor;
 
   /** {@code workerAddress} shifts the ticks, so that workers with one clock do not send at once. */
-  Cadence(TaskSettings settings, JobTopology topology, int workerCount, String workerAddress) {
+  SendIntervals(
+      TaskSettings settings, JobTopology topology, int workerCount, String workerAddress) {
     Parallelism parallelism = topology.parallelism();
     int receiverCount =
         topology.plan().views().size()
