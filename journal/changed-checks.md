@@ -380,3 +380,10 @@ These tests were never in a release. They changed with [the timeout of 1 s](inpu
 
 - `readsWaitForASinkThatSubscribesLate` now restarts all owners. Its schedule with a surviving owner is the expected failure `silentSinkHidesNoLossAfterAPartialFailure`.
 - `readsWaitWhileTheCheckMakesProgress` has scans of 250 ms in place of 1 s, so that each is shorter than the timeout and their sum is longer.
+
+## Flapping links and replacements
+
+- `NetworkCutTest.shortRepeatedCutsRevokeNobody` asserted that a group keeps its tasks through eight cuts of 1.2 s in quick succession, which was the known issue of
+  [flapping links](health-reports.md#flapping-links). That schedule now demands that exactly the group is revoked. The old assertion remains for cuts that come in pairs.
+- `MoveBudgetTest.smallSurplusesMoveNothingWhileWorkersKeepFailing` asserted that replacements stay empty. The same schedule now demands that each
+  [gets its share](move-budget.md#rebalancing) after 60 s, and that no other worker gains a task without a loss.

@@ -55,3 +55,10 @@ The runs on 30 machines had the first version, without the corrections below.
 
 The same idea failed for links between workers. A timeout of 800 ms in a third outage did not resolve a cut with 1.4 s down and 0.4 s up, and was dropped. The probable
 cause is that a link is not busy again after so short a time, so its next silence starts only with the idle probe.
+
+## Flapping links
+
+That cause was right. A link now stays busy for 4 s after a silence, and the worker reports it as flapping after two. Its third silence has a timeout of 700 ms: one round more than
+the threshold for a report, so that the other ends have reported too and the right side is blamed. The short timeout does not apply if either end has stalled, is saturated, or has had
+another link heal during that silence, which is how a healthy worker was once revoked. `FlappingLinkTest` resolves cuts of 0.9 s down and 0.9 s up, 1.4 and 0.4, and 1 and 2, each in
+the third outage. This has run only in simulated time. Outages under 700 ms still move nothing.

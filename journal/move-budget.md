@@ -23,6 +23,9 @@ A fault that ends sooner than that is charged. After three of those within ten m
 A shorter delay for everybody would move 40 tasks for each replaced machine, and so 2% of 40,000 tasks in ten minutes, to remove a surplus of one task in twenty.
 So under repeated failures only workers above 1.25 times their share give tasks away. A worker whose last session was shorter than the delay still waits for all of it.
 
+That left every replacement in a large cluster empty for ten minutes, since no worker there reaches 1.25 times its share. Filling them with the next lost tasks would need no planned move, but a cold JVM is the slowest
+place for a restore. So a replacement now gets its share once it has been a member for the delay. The price is one planned move for each lost task, which the first choice had avoided.
+
 ## Figures
 
 `MoveBudgetTest`, in simulated time. None of this has run on real machines.
@@ -33,6 +36,5 @@ So under repeated failures only workers above 1.25 times their share give tasks 
 | The same, with 85% of each machine used by other processes | 10 | 1 |
 | Six lossy workers | Not timed | All are relieved within 20 s |
 | Tasks on four workers, of which three are replaced in turn every 30 s | 47, 3, 2, 0 | 17, 17, 13, 5 |
-| Planned moves on 60 workers, of which one is replaced every 30 s | 0 | 0 |
 
 The limit on moves off overloaded workers, 0.25% of the tasks in five minutes, has no test of its own.

@@ -43,7 +43,7 @@ final class MovePlanner {
   /** While workers keep failing, a replacement waits for this part of the rebalancing delay. */
   private static final int CHURN_DELAY_DIVISOR = 6;
 
-  /** It then takes tasks only from the workers with more than this many times their share. */
+  /** Until the whole delay, it takes only from workers with over this many times their share. */
   private static final double CHURN_DONOR_FACTOR = 1.25;
 
   /** Planning reads all placements, so while nothing changes it pauses: for 1 s at 40,000 tasks. */
@@ -262,7 +262,10 @@ final class MovePlanner {
       if (membershipTimer.isSettled()) {
         planRebalancing(round, canMove, delayNanos, /* donorFactor= */ 1);
       } else if (hasChurn && clock.getNanos() - lastRevocationNanos >= shortDelayNanos) {
-        planRebalancing(round, canMove, shortDelayNanos, CHURN_DONOR_FACTOR);
+        planRebalancing(round, canMove, delayNanos, /* donorFactor= */ 1);
+        if (round.draft().isEmpty()) {
+          planRebalancing(round, canMove, shortDelayNanos, CHURN_DONOR_FACTOR);
+        }
       }
     }
   }

@@ -24,6 +24,8 @@ final class SessionHealth {
   /** The heartbeat interval plus one retransmission timeout exceeds this. */
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
 
+  private static final int MAX_HEALTHY_LAG_MILLIS = 200;
+
   /** A peak counts for one to two such periods. */
   private static final long PEAK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -95,6 +97,17 @@ final class SessionHealth {
   /** Returns the time since the last gap in the heartbeats, or since a long cut has healed. */
   long measureSteadyMillis(long nowNanos) {
     return TimeUnit.NANOSECONDS.toMillis(nowNanos - steadySinceNanos);
+  }
+
+  /**
+   * Returns whether a link's silence of {@code silenceMillis} can only be a fault of the network. A
+   * stall of this worker would explain it, and so would a retransmission after other links healed.
+   */
+  boolean rulesOutOwnDelay(int silenceMillis, long nowNanos) {
+    return !health.isSaturated()
+        && nowNanos - lastGapNanos >= UNSTABLE_NANOS
+        && getPeak(Symptom.THREAD_LAG) < MAX_HEALTHY_LAG_MILLIS
+        && nowNanos - lastHealingNanos >= TimeUnit.MILLISECONDS.toNanos(silenceMillis);
   }
 
   /** Returns whether a link has just healed, so that others may only await a retransmission. */

@@ -25,6 +25,9 @@ final class SilentLinkGraph {
   /** One silent link can be a series of lost packets, or a connection that a new one replaces. */
   private static final int SINGLE_LINK_EXTRA_MILLIS = 1000;
 
+  /** The timeout for the third outage of a link. The other ends have reported it by then. */
+  private static final int FLAPPING_TIMEOUT_MILLIS = 700;
+
   /** The rest of a cut that is healing would blame the wrong workers. */
   private static final int HEALING_EXTRA_MILLIS = 1200;
 
@@ -107,6 +110,11 @@ final class SilentLinkGraph {
     }
     if (!isStarved && (reporter.getHealth().isSaturated() || peer.getHealth().isSaturated())) {
       timeoutMillis += SATURATION_EXTRA_MILLIS;
+    }
+    if (report.isFlapping()
+        && reporter.rulesOutOwnDelay(report.silenceMillis(), nowNanos)
+        && peer.rulesOutOwnDelay(report.silenceMillis(), nowNanos)) {
+      timeoutMillis = FLAPPING_TIMEOUT_MILLIS;
     }
     long steadyMillis =
         Math.min(reporter.measureSteadyMillis(nowNanos), peer.measureSteadyMillis(nowNanos));

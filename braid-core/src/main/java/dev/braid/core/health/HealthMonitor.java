@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures a worker's {@link WorkerHealth}. It runs on the heartbeat thread, except where noted.
@@ -22,12 +24,19 @@ public final class HealthMonitor {
    */
   public static final int KAFKA_SAMPLE_SIZE = 32;
 
+  /** A preload that has not asked for its connections for this long has ended. */
+  private static final long WARM_UP_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final Clock clock;
+  private final String ownAddress;
   private final HealthProber prober;
   private final Map<WorkerThread, ThreadMonitor> threads;
   private final LinkMonitor links;
   private final ServiceMonitor services;
   private final Quarantine quarantine;
   private WorkerHealth health = WorkerHealth.NORMAL;
+  private @Nullable ConnectionWarmUp warmUp;
+  private long warmUpExpiryNanos;
   private long stateVersion;
   private boolean isInKafkaSample;
   private int initiallyProbedSession = WorkerSession.NONE;
@@ -37,6 +46,8 @@ public final class HealthMonitor {
 
   public HealthMonitor(
       Clock clock, HealthProber prober, String ownAddress, long roundIntervalNanos) {
+    this.clock = clock;
+    this.ownAddress = ownAddress;
     this.prober = prober;
     threads =
         WorkerThread.createMap(
@@ -50,6 +61,18 @@ public final class HealthMonitor {
   /** Returns whether the worker is excluded because it misses other workers. Safe on any thread. */
   public boolean isCutOff() {
     return quarantine.isCutOff();
+  }
+
+  /** Starts to connect to all workers of {@code state}, and returns whether that has finished. */
+  public boolean pollConnectionsToAllWorkers(ClusterState state) {
+    if (LinkMonitor.areAllNeighbors(state.getSessions().size())) {
+      return true;
+    }
+    if (warmUp == null) {
+      warmUp = new ConnectionWarmUp(prober, state, ownAddress, clock.getNanos());
+    }
+    warmUpExpiryNanos = clock.getNanos() + WARM_UP_LIFETIME_NANOS;
+    return warmUp.isFinished(clock.getNanos());
   }
 
   public void handleRevocation() {
@@ -69,6 +92,11 @@ public final class HealthMonitor {
       handleState(state, ownSession);
     }
     links.runRound(requiredSessions);
+    if (clock.getNanos() >= warmUpExpiryNanos) {
+      warmUp = null;
+    } else if (warmUp != null) {
+      warmUp.runRound(clock.getNanos());
+    }
     boolean probesKafka =
         hasKafkaTask || isInKafkaSample || quarantine.getAdmission() != Admission.ADMITTED;
     List<SilentService> silentServices = services.probeServices(health.isStarved(), probesKafka);

@@ -1,5 +1,7 @@
 package dev.braid.core.health;
 
+import static dev.braid.core.health.MonitoredLink.REPORTED_SILENCE_NANOS;
+
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.health.WorkerHealth.SilentPeer;
 import dev.braid.core.placement.WorkerSession;
@@ -34,7 +36,6 @@ final class LinkMonitor {
   private static final int MAX_REPORTED_PEER_COUNT = 64;
   private static final int RECENT_SAMPLE_COUNT = 6;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long REPORTED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long NEIGHBOR_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Clock clock;
@@ -54,6 +55,10 @@ final class LinkMonitor {
     this.network = network;
     this.prober = prober;
     this.ownAddress = ownAddress;
+  }
+
+  static boolean areAllNeighbors(int workerCount) {
+    return workerCount <= 2 * NEIGHBORS_PER_SIDE + 1;
   }
 
   /** Monitors links to {@code sessions} only. */
@@ -113,7 +118,8 @@ final class LinkMonitor {
                 new SilentPeer(
                     link.session,
                     WorkerHealth.toMillis(link.measureSilenceNanos(nowNanos)),
-                    link.isUsed()))
+                    link.isUsed(),
+                    link.isFlapping()))
         .sorted(Comparator.comparingInt(SilentPeer::silenceMillis).reversed())
         .limit(MAX_REPORTED_PEER_COUNT)
         .toList();

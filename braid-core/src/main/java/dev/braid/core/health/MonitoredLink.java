@@ -5,6 +5,13 @@ import java.util.concurrent.TimeUnit;
 
 /** What a worker knows of its link to one peer. Times are the network thread's running time. */
 final class MonitoredLink {
+  static final long REPORTED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A link flaps after this many reported silences, each soon after the one before. */
+  private static final int FLAPPING_SILENCE_COUNT = 2;
+
+  private static final long SILENCE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** A link that has had a receipt in this many consecutive rounds is busy. */
   private static final int BUSY_ROUND_COUNT = 6;
 
@@ -44,6 +51,8 @@ final class MonitoredLink {
   private long receiptNanos;
   private long lastProbeNanos;
   private long answerNanos = -1;
+  private int recentSilenceCount;
+  private long silenceEndNanos;
 
   /** When the oldest unanswered probe was sent. */
   private long unansweredNanos = Clock.NEVER;
@@ -65,7 +74,14 @@ final class MonitoredLink {
   void endRound(long nowNanos) {
     if (hasNewReceipt) {
       consecutiveReceiptCount = Math.min(BUSY_ROUND_COUNT, consecutiveReceiptCount + 1);
-      wasBusy = consecutiveReceiptCount == BUSY_ROUND_COUNT;
+      if (isUsed && measureSilenceNanos(nowNanos) >= REPORTED_SILENCE_NANOS) {
+        recentSilenceCount++;
+        silenceEndNanos = nowNanos;
+      } else if (nowNanos - silenceEndNanos >= SILENCE_MEMORY_NANOS) {
+        recentSilenceCount = 0;
+      }
+      // The time between two outages can be too short to show that the link is still busy.
+      wasBusy = consecutiveReceiptCount == BUSY_ROUND_COUNT || (wasBusy && recentSilenceCount > 0);
       hasEverReceived = true;
       receiptNanos = nowNanos;
       silenceStartNanos = Clock.NEVER;
@@ -135,6 +151,10 @@ final class MonitoredLink {
 
   boolean isUsed() {
     return isUsed;
+  }
+
+  boolean isFlapping() {
+    return recentSilenceCount >= FLAPPING_SILENCE_COUNT;
   }
 
   boolean isObsolete() {

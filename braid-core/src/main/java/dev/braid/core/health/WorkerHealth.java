@@ -58,8 +58,9 @@ public record WorkerHealth(
    * A worker from which nothing has arrived, although it was probed.
    *
    * @param isUsed whether tasks or reads need the link
+   * @param isFlapping whether the link has just had two other silences
    */
-  public record SilentPeer(int session, int silenceMillis, boolean isUsed) {}
+  public record SilentPeer(int session, int silenceMillis, boolean isUsed, boolean isFlapping) {}
 
   /**
    * A service that has not answered lately.
@@ -126,6 +127,7 @@ public record WorkerHealth(
           output.writeVarLong(peer.session());
           output.writeVarLong(peer.silenceMillis());
           output.writeBoolean(peer.isUsed());
+          output.writeBoolean(peer.isFlapping());
         });
     writer.writeBoolean(probesKafka);
     FieldCodec.writeList(
@@ -148,7 +150,12 @@ public record WorkerHealth(
         reader.readVarInt(),
         FieldCodec.readList(
             reader,
-            input -> new SilentPeer(input.readVarInt(), input.readVarInt(), input.readBoolean())),
+            input ->
+                new SilentPeer(
+                    input.readVarInt(),
+                    input.readVarInt(),
+                    input.readBoolean(),
+                    input.readBoolean())),
         reader.readBoolean(),
         FieldCodec.readList(reader, WorkerHealth::readSilentService));
   }

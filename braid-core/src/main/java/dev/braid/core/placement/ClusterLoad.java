@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ final class ClusterLoad {
       new Int2ObjectLinkedOpenHashMap<>();
   private final List<Stage> stages = new ArrayList<>();
   private final int[] rackSizes;
+
+  /** Null in a small cluster, where every worker runs tasks of every kind. */
+  private final @Nullable SourcePool sourcePool;
 
   ClusterLoad(ClusterState state, List<WorkerSession> candidates, LoadTable table) {
     this.table = table;
@@ -60,6 +65,7 @@ final class ClusterLoad {
       }
     }
     stages.sort(Comparator.comparing(stage -> stage.getKind() != TaskKind.SOURCE));
+    sourcePool = isLargeCluster(state) ? createSourcePool(state) : null;
   }
 
   /** Returns the step of utilizations that contains {@code utilization}. */
@@ -85,11 +91,48 @@ final class ClusterLoad {
   }
 
   boolean isLargeCluster() {
-    return workers.size() >= LARGE_CLUSTER_WORKER_COUNT;
+    return sourcePool != null;
+  }
+
+  boolean isInSourcePool(WorkerLoad worker) {
+    return sourcePool != null && sourcePool.contains(worker);
+  }
+
+  /** Returns the workers that may get a task of {@code stage}, which is never none. */
+  List<WorkerLoad> listTargets(Stage stage, boolean isLost) {
+    if (sourcePool == null) {
+      return listWorkers();
+    }
+    if (stage.getKind() != TaskKind.SOURCE) {
+      return sourcePool.getReceivers();
+    }
+    return isLost ? sourcePool.getLostSourceTargets() : sourcePool.getNewSourceTargets();
   }
 
   TaskCost getCost(TaskPlacement placement) {
     return computeCost(table.findTask(placement.getKey()));
+  }
+
+  /** A large cluster stays one while it has lost workers, up to half of the minimum. */
+  private static boolean isLargeCluster(ClusterState state) {
+    int workerCount = state.listActiveSessions().size();
+    return Math.max(workerCount, state.getHeader().expectedWorkerCount())
+            >= LARGE_CLUSTER_WORKER_COUNT
+        && 2 * workerCount >= LARGE_CLUSTER_WORKER_COUNT;
+  }
+
+  private SourcePool createSourcePool(ClusterState state) {
+    List<TaskPlacement> sources =
+        stages.stream()
+            .filter(stage -> stage.getKind() == TaskKind.SOURCE)
+            .flatMap(stage -> stage.getTasks().stream())
+            .toList();
+    Set<Integer> sessionIds =
+        sources.stream()
+            .map(source -> source.isMoving() ? source.getSuccessorSession() : source.session())
+            .filter(state::isSessionActive)
+            .collect(Collectors.toSet());
+    return new SourcePool(listWorkers(), state.listActiveSessions(), sessionIds, sources.size());
   }
 
   /** Takes a task that is to move off its current worker, if that is a candidate. */

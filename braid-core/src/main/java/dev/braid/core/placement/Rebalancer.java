@@ -4,7 +4,9 @@ import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the tasks that bring new workers up to their share, which is the mean number of tasks for
  * their capacity, rounded down. No worker is taken below its own share, so no task has to move
- * back.
+ * back. The members of a {@link SourcePool} share only the sources, and only among themselves.
  */
 public final class Rebalancer {
   private static final Comparator<Choice> PREFERENCE =
@@ -26,8 +28,13 @@ public final class Rebalancer {
   private final Predicate<TaskPlacement> canMove;
   private final Set<Long> selectedKeys = new HashSet<>();
   private final double donorFactor;
-  private final long taskCount;
-  private final double capacity;
+  private final Totals poolTotals;
+  private final Totals otherTotals;
+
+  /** The tasks of each stage whose workers had more than their share at the start. */
+  private final Map<Stage, List<TaskPlacement>> surplusTasks = new LinkedHashMap<>();
+
+  private record Totals(long taskCount, double capacity) {}
 
   /** A task that could move, and how many more of its stage per capacity its worker would have. */
   private record Choice(
@@ -51,8 +58,12 @@ public final class Rebalancer {
     this.donorFactor = donorFactor;
     this.canMove = canMove;
     load = new ClusterLoad(state, candidates, loads);
-    taskCount = load.listWorkers().stream().mapToLong(WorkerLoad::getTaskCount).sum();
-    capacity = load.listWorkers().stream().mapToDouble(WorkerLoad::getCapacity).sum();
+    poolTotals = computeTotals(load::isInSourcePool);
+    otherTotals = computeTotals(worker -> !load.isInSourcePool(worker));
+    for (Stage stage : load.getStages()) {
+      surplusTasks.put(
+          stage, stage.getTasks().stream().filter(task -> findDonor(task) != null).toList());
+    }
   }
 
   /** Returns whether {@code target} has its share, with the tasks that are moving to it. */
@@ -87,13 +98,14 @@ public final class Rebalancer {
       WorkerLoad receiver, Predicate<TaskPlacement> hasRunOnTarget) {
     Choice best = null;
     for (Stage stage : load.getStages()) {
-      if (load.isLargeCluster() && stage.getKind() == TaskKind.SOURCE) {
+      boolean isPooled = load.isLargeCluster() && stage.getKind() == TaskKind.SOURCE;
+      if (isPooled != load.isInSourcePool(receiver)) {
         continue;
       }
       double receiverDensity = (stage.countTasks(receiver) + 1) / receiver.getCapacity();
-      for (TaskPlacement task : stage.getTasks()) {
-        WorkerLoad donor = load.findWorker(task.session());
-        if (donor == null || donor.getTaskCount() <= Math.ceil(donorFactor * computeShare(donor))) {
+      for (TaskPlacement task : surplusTasks.getOrDefault(stage, List.of())) {
+        WorkerLoad donor = findDonor(task);
+        if (donor == null) {
           continue;
         }
         Choice choice =
@@ -124,6 +136,22 @@ public final class Rebalancer {
   }
 
   private long computeShare(WorkerLoad worker) {
-    return (long) (taskCount * worker.getCapacity() / capacity);
+    Totals totals = load.isInSourcePool(worker) ? poolTotals : otherTotals;
+    return (long) (totals.taskCount() * worker.getCapacity() / totals.capacity());
+  }
+
+  /** Returns the task's worker, if that has tasks to give. */
+  private @Nullable WorkerLoad findDonor(TaskPlacement task) {
+    WorkerLoad worker = load.findWorker(task.session());
+    return worker != null && worker.getTaskCount() > Math.ceil(donorFactor * computeShare(worker))
+        ? worker
+        : null;
+  }
+
+  private Totals computeTotals(Predicate<WorkerLoad> filter) {
+    List<WorkerLoad> workers = load.listWorkers().stream().filter(filter).toList();
+    return new Totals(
+        workers.stream().mapToLong(WorkerLoad::getTaskCount).sum(),
+        workers.stream().mapToDouble(WorkerLoad::getCapacity).sum());
   }
 }

@@ -76,7 +76,7 @@ public final class TaskPlacer {
     countedTasks.forEach(
         (stage, tasks) -> {
           StageBalancer balancer =
-              new StageBalancer(load, stage, SourcePacking.selectWorkers(load, stage));
+              new StageBalancer(load, stage, load.listTargets(stage, tasks.get(0).epoch() > 0));
           tasks.forEach(task -> placements.add(balancer.assignTask(task)));
         });
     return placements;
@@ -135,7 +135,11 @@ public final class TaskPlacer {
     TargetSelector selector =
         selectorsBySourceFlag.computeIfAbsent(
             stage.getKind() == TaskKind.SOURCE,
-            isSource -> new TargetSelector(load, SourcePacking.selectWorkers(load, stage)));
+            isSource ->
+                new TargetSelector(
+                    load,
+                    load.listTargets(
+                        stage, cause == Cause.IMPAIRMENT || !task.placement().isAssigned())));
     return Optional.ofNullable(selector.selectWorker(stage, task.placement(), cause))
         .map(worker -> load.assignTask(stage, task.placement(), worker));
   }

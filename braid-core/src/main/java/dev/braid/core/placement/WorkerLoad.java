@@ -56,6 +56,10 @@ final class WorkerLoad {
     return session.id();
   }
 
+  String getRack() {
+    return session.getNode().rack();
+  }
+
   int getRackIndex() {
     return rackIndex;
   }

@@ -89,6 +89,11 @@ final class SessionTasks {
         .anyMatch(kind -> kind == TaskKind.SOURCE || kind == TaskKind.SINK);
   }
 
+  boolean hasSource() {
+    return tasks.values().stream()
+        .anyMatch(task -> task.placement.task().kind() == TaskKind.SOURCE);
+  }
+
   EarlySuccessorTable getEarlySuccessors() {
     return earlySuccessors;
   }

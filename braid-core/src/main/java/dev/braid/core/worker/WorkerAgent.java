@@ -28,6 +28,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.MajorityLease;
 import dev.braid.core.lease.SendTime;
 import dev.braid.core.load.LoadMeasurement;
@@ -180,9 +181,16 @@ public final class WorkerAgent {
     broadcastMessage(new ControlMessage.RuleSwitchRequest(proposal));
   }
 
-  /** Passes on, with the next heartbeat, that a task is preloaded here. */
+  /**
+   * Passes on, with the next heartbeat, that a task is preloaded here. A first source also waits
+   * for connections to all workers, so repeat the call.
+   */
   public void handlePreload(int jobId, TaskId task) {
-    preloadedTaskKeys.add(TaskPlacement.packKey(jobId, task));
+    boolean needsConnections =
+        task.kind() == TaskKind.SOURCE && session != null && !session.tasks().hasSource();
+    if (!needsConnections || health.pollConnectionsToAllWorkers(state)) {
+      preloadedTaskKeys.add(TaskPlacement.packKey(jobId, task));
+    }
   }
 
   /**

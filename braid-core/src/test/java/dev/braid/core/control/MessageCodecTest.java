@@ -98,7 +98,7 @@ class MessageCodecTest {
                 true,
                 6,
                 7,
-                List.of(new WorkerHealth.SilentPeer(8, 900, true)),
+                List.of(new WorkerHealth.SilentPeer(8, 900, true, false)),
                 true,
                 List.of(
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),

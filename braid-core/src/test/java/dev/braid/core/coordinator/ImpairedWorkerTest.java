@@ -40,19 +40,6 @@ class ImpairedWorkerTest extends PartialFailureFixture {
   }
 
   @Test
-  void tasksLeaveWorkersWhoseLinksFlapQuickly() {
-    List<TestWorker> group = workers.subList(4, 7);
-    for (int round = 0; round < 12; round++) {
-      Runnable heal = cutOffGroup(group);
-      cluster.runFor(900);
-      heal.run();
-      cluster.runFor(900);
-    }
-
-    expectTasksToStay("A worker with a flapping link keeps its tasks", group);
-  }
-
-  @Test
   void tasksLeaveALossyWorkerWithinTwoSeconds() {
     TestWorker worker = workers.get(3);
     worker.prober.delayMillis = 200;

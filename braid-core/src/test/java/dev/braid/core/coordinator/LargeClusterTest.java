@@ -55,6 +55,21 @@ class LargeClusterTest {
         failureBytes - idleBytes);
   }
 
+  @Test
+  void replacementOfASourceWorkerConnectsToAllWorkersBeforeItGetsASource() {
+    cluster.checksEpochs = false;
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 200, WORKER_COUNT));
+    cluster.awaitRunningJob(10_000);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(2000);
+    TestWorker replacement = cluster.startWorker(0);
+
+    cluster.runUntil(() -> !replacement.epochs.isEmpty(), 80_000);
+
+    assertThat(replacement.prober.probedAddresses).hasSize(WORKER_COUNT - 1);
+  }
+
   private static long measureReceivedBytes(TestWorker worker, Runnable period) {
     long startBytes = worker.receivedBytes;
     period.run();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,16 +65,29 @@ class MoveBudgetTest {
   }
 
   @Test
-  void smallSurplusesMoveNothingWhileWorkersKeepFailing() {
+  void replacementsGetTheirShareAfterTheDelayAndNoOtherWorkerGetsAPlannedMove() {
     TestCluster cluster = startCluster(60, 30, 600);
+    int share = cluster.listTasks().size() / 60;
+    Set<Integer> moveTargetIndexes = new HashSet<>();
 
     for (int round = 0; round < 6; round++) {
-      replaceWorker(cluster, round);
+      cluster.killProcess(cluster.workers.get(round));
+      cluster.runFor(5000);
+      cluster.startWorker(round);
+      List<Integer> taskCounts = countTasks(cluster);
+      cluster.runFor(25_000);
+      List<Integer> laterCounts = countTasks(cluster);
+      IntStream.range(0, 60)
+          .filter(index -> laterCounts.get(index) > taskCounts.get(index))
+          .forEach(moveTargetIndexes::add);
     }
 
-    assertThat(cluster.getCoordinator().listRecoveries(TestCluster.JOB_NAME))
-        .hasSize(6)
-        .allMatch(recovery -> recovery.cause() == Recovery.Cause.WORKER_LOST);
+    assertThat(moveTargetIndexes).containsExactlyInAnyOrder(0, 1, 2, 3);
+    assertThat(countTasks(cluster).subList(0, 4)).allMatch(count -> count >= share);
+  }
+
+  private static List<Integer> countTasks(TestCluster cluster) {
+    return cluster.workers.stream().map(worker -> worker.epochs.size()).toList();
   }
 
   private static void replaceWorker(TestCluster cluster, int index) {

@@ -107,10 +107,22 @@ class NetworkCutTest extends PartialFailureFixture {
       Runnable heal = cutOffGroup(group);
       cluster.runFor(1200);
       heal.run();
-      cluster.runFor(400 + 200 * round);
+      cluster.runFor((round % 2 == 0 ? 400 : 4500) + 200 * round);
     }
 
     assertNothingHasMoved();
+  }
+
+  @Test
+  void shortCutsInQuickSuccessionRevokeOnlyTheGroup() {
+    for (int round = 0; round < 8; round++) {
+      Runnable heal = cutOffGroup(group);
+      cluster.runFor(1200);
+      heal.run();
+      cluster.runFor(400 + 200 * round);
+    }
+
+    assertThat(listRevokedWorkers()).isEqualTo(group);
   }
 
   @Test

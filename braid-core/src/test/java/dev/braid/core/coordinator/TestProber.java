@@ -5,6 +5,7 @@ import dev.braid.core.health.HealthProber;
 import dev.braid.core.health.WorkerThread;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ final class TestProber implements HealthProber {
   /** What the worker's network interface adds to each round trip. */
   long delayMillis;
 
+  final Set<String> probedAddresses = new HashSet<>();
   int stolenPercent;
   boolean isSaturated;
   int peerProbeCount;
@@ -46,6 +48,7 @@ final class TestProber implements HealthProber {
   @Override
   public void probePeer(String address, Runnable onAnswer) {
     peerProbeCount++;
+    probedAddresses.add(address);
     TestWorker peer = cluster.network.getNewestWorker(address);
     if (cluster.network.isConnected(worker, peer) && cluster.network.isConnected(peer, worker)) {
       peer.submitAction(

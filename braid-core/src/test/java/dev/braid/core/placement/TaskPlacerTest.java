@@ -13,6 +13,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
 import dev.braid.core.plan.SamplePlans;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -124,6 +126,56 @@ class TaskPlacerTest {
     assertThat(countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet())
         .hasSize(32)
         .allMatch(session -> (int) session > 300);
+  }
+
+  @Test
+  void sourcesPreferLargeWorkersInRacksWithoutOwnersAndNeedNoSmallOnes() {
+    addWorkers(240, 24, 1);
+    addWorkers(20, 20, 2);
+    addSourceWorkers(20);
+    addJob(64, 600);
+
+    assertThat(countTasks(TaskKind.SOURCE, this::getRack).keySet())
+        .filteredOn(rack -> rack.toString().startsWith("sources-"))
+        .hasSize(20);
+    assertThat(countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet())
+        .hasSize(32)
+        .allMatch(session -> (int) session > 240);
+  }
+
+  @Test
+  void lostOwnersAvoidSourceWorkersAndTheirReplacementsInAShrunkenCluster() {
+    startMixedCluster();
+    revokeAndPlace(session -> session.id() == 241);
+    addSourceWorkers(1);
+
+    revokeAndPlace(session -> session.id() <= 40);
+
+    assertThat(state.listPlacements())
+        .allMatch(task -> (task.task().kind() == TaskKind.SOURCE) == (task.session() > 240));
+  }
+
+  @Test
+  void lostSourcesGoOnlyToWorkersThatAreConnectedAlready() {
+    startMixedCluster();
+    addSourceWorkers(10);
+
+    revokeAndPlace(session -> session.id() > 240 && session.id() <= 250);
+
+    assertThat(countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet())
+        .hasSize(22)
+        .allMatch(session -> (int) session > 250 && (int) session <= 272);
+  }
+
+  @Test
+  void replacementsGetTheirShareOfTheKindOfTasksThatWasLost() {
+    startMixedCluster();
+    revokeAndPlace(session -> session.id() == 1 || session.id() == 241);
+    addSourceWorkers(1);
+    addWorkers(1, 1, 1);
+
+    assertThat(rebalanceTasks(273)).hasSize(2).allMatch(task -> task.kind() == TaskKind.SOURCE);
+    assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(task -> task.kind() == TaskKind.SOURCE);
   }
 
   @Test
@@ -249,6 +301,29 @@ class TaskPlacerTest {
     assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
   }
 
+  /** The sessions from 241 to 272 are large, and have two sources each. */
+  private void startMixedCluster() {
+    addWorkers(240, 24, 1);
+    addSourceWorkers(32);
+    addJob(64, 2400);
+  }
+
+  /** Moves tasks to the session until it has its share, and returns them. */
+  private List<TaskId> rebalanceTasks(int sessionId) {
+    List<TaskId> movedTasks = new ArrayList<>();
+    List<TaskPlacement> moves;
+    do {
+      moves =
+          new Rebalancer(state, state.listActiveSessions(), loads, task -> true, 1)
+              .selectTasks(state.findSession(sessionId), task -> false, 8);
+      StateDraft draft = new StateDraft(state);
+      moves.forEach(draft::putTask);
+      moves.forEach(move -> movedTasks.add(move.task()));
+      state = draft.getState();
+    } while (!moves.isEmpty());
+    return movedTasks;
+  }
+
   private TaskPlacer createPlacer() {
     return new TaskPlacer(state, state.listActiveSessions(), loads);
   }
@@ -287,11 +362,20 @@ class TaskPlacerTest {
   }
 
   private void addWorkers(int workerCount, int rackCount, int loopCount) {
+    addWorkers(workerCount, index -> "rack-" + index % rackCount, loopCount);
+  }
+
+  private void addSourceWorkers(int workerCount) {
+    addWorkers(workerCount, index -> "sources-" + index, 2);
+  }
+
+  private void addWorkers(int workerCount, IntFunction<String> getRack, int loopCount) {
     StateDraft draft = new StateDraft(state);
     for (int index = 0; index < workerCount; index++) {
-      NodeInfo node = new NodeInfo("worker", "address", "rack-" + index % rackCount, "url");
+      NodeInfo node = new NodeInfo("worker", "address", getRack.apply(index), "url");
       draft.addSession(new WorkerRegistration(node, loopCount, 1, index, false));
     }
+    draft.setExpectedWorkerCount(draft.getState().listActiveSessions().size());
     state = draft.getState();
   }
 
