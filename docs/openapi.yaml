@@ -226,7 +226,7 @@ paths:
       summary: Get a job's status
       responses:
         "200":
-          description: The status, for which the coordinator asks all the job's workers.
+          description: The status. That of a large job uses the statistics that its workers send every 3 s.
           content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
         default: { $ref: "#/components/responses/Error" }
     put:
@@ -291,7 +291,7 @@ paths:
       summary: Get the dashboard's data
       responses:
         "200":
-          description: A cached sample, which is cheap to poll.
+          description: A cached reply, which is cheap to poll.
           content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -300,6 +300,9 @@ paths:
     get:
       operationId: listTasks
       summary: List a job's tasks
+      parameters:
+        - { name: limit, in: query, description: Without it all tasks are listed., schema: { type: integer, minimum: 1 } }
+        - { name: cursor, in: query, description: The `next_cursor` of the previous page., schema: { type: string } }
       responses:
         "200":
           description: Sources, then each view's partial and aggregate tasks, then sinks.
@@ -310,6 +313,7 @@ paths:
                 required: [tasks]
                 properties:
                   tasks: { type: array, items: { $ref: "#/components/schemas/Task" } }
+                  next_cursor: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/jobs/{job}/tasks/{task}/restart:
@@ -636,6 +640,7 @@ components:
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
         task_count: { type: integer }
         running_task_count: { type: integer }
+        statistics_age_ms: { type: integer, description: The age of the oldest statistics in the reply. }
         lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
         complete_through: { type: [string, "null"], format: date-time }
         records_read: { $ref: "#/components/schemas/OptionalCount" }
@@ -827,7 +832,6 @@ components:
         refresh_interval_ms: { type: integer, description: How long this reply is cached. }
         job:
           $ref: "#/components/schemas/Job"
-          description: Its `complete_through` is null unless the sample covers every aggregate task.
         cluster: { $ref: "#/components/schemas/Cluster" }
         task_map:
           description: >

@@ -93,15 +93,19 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
         logOffsets.entrySet().stream()
             .flatMap(log -> log.getKey().readLog(log.getValue()))
             .toList();
-    return "lapsed_leases=%d stub_delay_ms=%d"
+    return "lapsed_leases=%d grant_delay_ms=%d stub_delay_ms=%d"
         .formatted(
             lines.stream().filter(line -> line.startsWith(StubProcess.LAPSE_PREFIX)).count(),
-            lines.stream()
-                .filter(line -> line.matches(StubProcess.DELAY_PREFIX + "[0-9]+"))
-                .mapToLong(
-                    line -> Long.parseLong(line.substring(StubProcess.DELAY_PREFIX.length())))
-                .max()
-                .orElse(0));
+            findLongestDelayMillis(lines, StubProcess.GRANT_DELAY_PREFIX),
+            findLongestDelayMillis(lines, StubProcess.DELAY_PREFIX));
+  }
+
+  private static long findLongestDelayMillis(List<String> lines, String prefix) {
+    return lines.stream()
+        .filter(line -> line.matches(prefix + "[0-9]+"))
+        .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+        .max()
+        .orElse(0);
   }
 
   private static String describeRates(MetricsSample first, MetricsSample last) {

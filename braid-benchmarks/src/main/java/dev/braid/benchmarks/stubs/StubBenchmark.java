@@ -11,6 +11,8 @@ import dev.braid.cli.load.LoadRunner;
 import dev.braid.cli.load.Workload;
 import dev.braid.cli.pollenfeed.PollenfeedJob;
 import dev.braid.cli.pollenfeed.View;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +30,9 @@ import java.util.function.Supplier;
 final class StubBenchmark {
   private static final int STATUS_REQUEST_COUNT = 5;
 
-  /** A status costs the coordinator seconds of CPU time, so none is requested while it places. */
+  private static final int PAGE_SIZE = 1_000;
+
+  /** The placement is timed without the load of the requests that observe it. */
   private static final Duration RECOVERY_POLL_DELAY = Duration.ofSeconds(3);
 
   private final StubCluster cluster;
@@ -56,9 +60,7 @@ final class StubBenchmark {
     JsonNode status =
         client.submitJob(
             PollenfeedJob.NAME, PollenfeedJob.readSql(), Map.of("kafka", kafka), parallelism);
-    // The list of jobs, unlike a job's status, asks no worker.
-    cluster.waitUntil(
-        "the job runs", () -> client.listJobs().findValuesAsText("state").contains("running"));
+    cluster.waitUntil("the job runs", () -> isJobRunning(client));
     return "tasks=%s start_ms=%d"
         .formatted(
             status.path("task_count"),
@@ -116,18 +118,23 @@ final class StubBenchmark {
 
   String requestStatuses() {
     List<Long> statusMillis = new ArrayList<>();
+    List<Long> overviewMillis = new ArrayList<>();
+    List<Long> pageMillis = new ArrayList<>();
     List<Long> listingMillis = new ArrayList<>();
     List<String> completeness = new ArrayList<>();
     for (int index = 0; index < STATUS_REQUEST_COUNT; index++) {
       var unused = timeRequest(() -> client.getJob(PollenfeedJob.NAME), statusMillis);
+      unused = timeRequest(() -> client.getOverview(PollenfeedJob.NAME), overviewMillis);
+      unused =
+          timeRequest(() -> client.getTaskPage(PollenfeedJob.NAME, PAGE_SIZE, null), pageMillis);
       JsonNode tasks =
           timeRequest(() -> client.getTasks(PollenfeedJob.NAME), listingMillis).path("tasks");
       long completeCount =
           tasks.valueStream().filter(task -> !task.path("metrics").isEmpty()).count();
       completeness.add(completeCount + "/" + tasks.size());
     }
-    return "status_ms=%s listing_ms=%s tasks_with_metrics=%s"
-        .formatted(statusMillis, listingMillis, completeness)
+    return "status_ms=%s overview_ms=%s page_ms=%s listing_ms=%s tasks_with_metrics=%s"
+        .formatted(statusMillis, overviewMillis, pageMillis, listingMillis, completeness)
         .replace(", ", ",");
   }
 
@@ -163,6 +170,26 @@ final class StubBenchmark {
                 .mapToLong(recovery -> getPhaseMillis(recovery, "fenced") - killMillis)
                 .max()
                 .orElseThrow());
+  }
+
+  /** Kills the coordinator that writes, and restarts it after {@code outage}. */
+  String restartCoordinator(Duration outage) throws InterruptedException {
+    int index = cluster.killWritingCoordinator();
+    Thread.sleep(outage.toMillis());
+    long startNanos = System.nanoTime();
+    BraidClient restarted;
+    try {
+      restarted = cluster.createClient(cluster.startCoordinator(index));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    cluster.waitUntil(
+        "the restarted coordinator sees all tasks run", () -> isJobRunning(restarted));
+    return "return_ms=" + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  private static boolean isJobRunning(BraidClient coordinator) {
+    return coordinator.listJobs().findValuesAsText("state").contains("running");
   }
 
   private boolean isOnRealWorker(TaskInfo task) {

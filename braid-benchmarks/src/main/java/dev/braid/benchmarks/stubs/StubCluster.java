@@ -84,10 +84,12 @@ final class StubCluster implements AutoCloseable {
     credentials = new Credentials(null, caFile, Map.of("BRAID_TOKEN", token));
     client =
         new BraidClient(
-            List.of(
-                URI.create(
-                    (options.usesTls ? "https://" : "http://")
-                        + formatAddress(options.coordinatorCount))),
+            IntStream.range(options.coordinatorCount, 2 * options.coordinatorCount)
+                .mapToObj(
+                    index ->
+                        URI.create(
+                            (options.usesTls ? "https://" : "http://") + formatAddress(index)))
+                .toList(),
             credentials);
     try (InputStream input = NodeJvmOptions.class.getResourceAsStream("node-jvm.options")) {
       Files.copy(input, directory.resolve("jvm.options"));
@@ -99,13 +101,7 @@ final class StubCluster implements AutoCloseable {
    */
   void startNodes() throws IOException {
     for (int index = 0; index < options.coordinatorCount; index++) {
-      startNode(
-          Role.COORDINATOR,
-          index,
-          List.of(
-              "coordinator",
-              "--listen=" + formatAddress(index),
-              "--http-listen=" + formatAddress(options.coordinatorCount + index)));
+      startCoordinator(index);
     }
     startWorkers(Role.SOURCE_WORKER, options.sourceWorkerCount);
     waitForWorkers(options.sourceWorkerCount);
@@ -116,11 +112,13 @@ final class StubCluster implements AutoCloseable {
             + options.sourceWorkerCount
             + options.ownerWorkerCount;
     int stubsPerProcess = Math.min(MAX_STUBS_PER_PROCESS, MAX_SOCKETS_PER_PROCESS / socketsPerStub);
-    startStubs(0, StubProcess.WORKERS_PER_RACK);
-    for (int index = StubProcess.WORKERS_PER_RACK;
-        index < options.countStubWorkers();
-        index += stubsPerProcess) {
-      startStubs(index, Math.min(stubsPerProcess, options.countStubWorkers() - index));
+    for (int index = 0; index < options.countStubWorkers(); ) {
+      // The first rack is lost, and the second goes on to measure the delay of grants.
+      int maxCount =
+          index < 2 * StubProcess.WORKERS_PER_RACK ? StubProcess.WORKERS_PER_RACK : stubsPerProcess;
+      int count = Math.min(maxCount, options.countStubWorkers() - index);
+      startStubs(index, count);
+      index += count;
     }
     waitForWorkers(options.workerCount);
     for (JsonNode node : client.getCluster().findParents("url")) {
@@ -128,7 +126,7 @@ final class StubCluster implements AutoCloseable {
     }
   }
 
-  /** Returns a client of the first coordinator. */
+  /** Returns a client of the first coordinator that answers. */
   BraidClient getClient() {
     return client;
   }
@@ -161,6 +159,27 @@ final class StubCluster implements AutoCloseable {
     return IntStream.range(0, StubProcess.WORKERS_PER_RACK)
         .mapToObj(StubProcess::formatId)
         .collect(Collectors.toSet());
+  }
+
+  /** Kills the coordinator that writes the state, and returns its index. */
+  int killWritingCoordinator() {
+    String id = client.getCluster().path("coordinators").path(0).path("id").asText();
+    ClusterProcess writer =
+        processes.stream().filter(process -> process.id().equals(id)).findAny().orElseThrow();
+    processes.remove(writer);
+    writer.process().destroyForcibly().onExit().join();
+    return Integer.parseInt(id.substring(Role.COORDINATOR.idPrefix.length()));
+  }
+
+  ClusterProcess startCoordinator(int index) throws IOException {
+    startNode(
+        Role.COORDINATOR,
+        index,
+        List.of(
+            "coordinator",
+            "--listen=" + formatAddress(index),
+            "--http-listen=" + formatAddress(options.coordinatorCount + index)));
+    return processes.get(processes.size() - 1);
   }
 
   /** Retries {@code condition} after a failed request, and throws as soon as a process exits. */
@@ -262,7 +281,9 @@ final class StubCluster implements AutoCloseable {
             .collect(Collectors.joining(",", "--coordinators=", "")));
     Path logFile = directory.resolve(id + ".log");
     ProcessBuilder builder =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile());
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     builder.environment().keySet().removeIf(name -> name.startsWith("BRAID_"));
     builder.environment().putAll(secrets);
     processes.add(new ClusterProcess(id, role, builder.start(), logFile));

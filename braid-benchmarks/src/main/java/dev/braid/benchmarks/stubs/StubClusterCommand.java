@@ -106,6 +106,10 @@ public final class StubClusterCommand implements Callable<Integer> {
     output.println("check: " + benchmark.checkRows());
     meter.measurePhase("cool-down", () -> waitWithoutLoad(window.dividedBy(3)));
     meter.measurePhase("rack-loss", benchmark::loseRack);
+    if (options.coordinatorCount > 1) {
+      meter.measurePhase("failover", () -> benchmark.restartCoordinator(window.dividedBy(3)));
+      output.println("placement: " + benchmark.checkPlacement());
+    }
   }
 
   private String waitWithoutLoad(Duration duration) throws InterruptedException {

@@ -14,9 +14,11 @@ import dev.braid.state.store.DiskCache;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +36,7 @@ public final class StubProcess implements Callable<Integer> {
   static final int WORKERS_PER_RACK = 15;
   static final String LAPSE_PREFIX = "lease lapsed: ";
   static final String DELAY_PREFIX = "control loop delay in ms: ";
+  static final String GRANT_DELAY_PREFIX = "grant delay in ms: ";
 
   private static final String ID_PREFIX = "stub-";
   private static final long POLL_INTERVAL_MILLIS = 20;
@@ -108,14 +111,25 @@ public final class StubProcess implements Callable<Integer> {
         });
   }
 
+  /** Only in a process with few stubs is this the coordinators' delay, and not its own loop's. */
+  private static void logGrantDelay(long delayNanos) {
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(delayNanos);
+    if (delayMillis >= MIN_LOGGED_DELAY_MILLIS) {
+      System.out.println(GRANT_DELAY_PREFIX + delayMillis);
+    }
+  }
+
   private StubWorker.Resources createResources() throws IOException {
     NodeTls tls = System.getenv().containsKey("BRAID_CLUSTER_SECRET") ? createTls() : null;
     Executor executor = new BackgroundPool("http", POOL_THREAD_COUNT);
+    Queue<Runnable> updates = new ArrayDeque<>();
     return new StubWorker.Resources(
         coordinatorAddresses,
         storage,
-        startLoop("control"),
-        startLoop("data"),
+        startLoop("control", updates),
+        startLoop("data", new ArrayDeque<>()),
+        updates,
+        workerCount <= WORKERS_PER_RACK ? StubProcess::logGrantDelay : delayNanos -> {},
         executor,
         tls,
         new NodeClient(executor, executor, tls, StorageHeader.ofStorage(storage)),
@@ -130,12 +144,19 @@ public final class StubProcess implements Callable<Integer> {
     return new NodeTls(security, LoopbackPorts.HOST, new BackgroundPool("tls", POOL_THREAD_COUNT));
   }
 
-  /** The loop works in rounds, because a wake-up costs more than the message that causes it. */
-  private static EventLoop startLoop(String name) {
+  /**
+   * The loop works in rounds, because a wake-up costs more than the message that causes it. It
+   * spends the time between two on {@code deferredActions}.
+   */
+  private static EventLoop startLoop(String name, Queue<Runnable> deferredActions) {
     EventLoop loop = EventLoop.start(name, SystemClock.INSTANCE);
     loop.setStateMachine(
         () -> {
-          LockSupport.parkNanos(ROUND_INTERVAL_NANOS);
+          long endNanos = System.nanoTime() + ROUND_INTERVAL_NANOS;
+          while (!deferredActions.isEmpty() && System.nanoTime() < endNanos) {
+            deferredActions.remove().run();
+          }
+          LockSupport.parkNanos(endNanos - System.nanoTime());
           return 0;
         });
     return loop;

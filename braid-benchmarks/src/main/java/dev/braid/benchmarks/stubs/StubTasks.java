@@ -30,6 +30,7 @@ import dev.braid.server.api.LocalTasks;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.transport.Transport;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,14 +161,28 @@ final class StubTasks implements LocalTasks {
 
   @Override
   public CompletableFuture<List<TaskStatistics>> collectStatistics() {
-    return loop.submitQuery(
-        () ->
-            tasks.stream()
-                .map(
-                    task ->
-                        new TaskStatistics(
-                            task.jobId(), task.task(), task.epoch(), METRICS, List.of(), List.of()))
-                .toList());
+    return loop.submitQuery(this::listStatistics);
+  }
+
+  /** Thread-safe. */
+  List<TaskStatistics> listStatistics() {
+    Map<TaskMetric, Long> values = new EnumMap<>(METRICS);
+    long nowMillis = System.currentTimeMillis();
+    values.put(TaskMetric.COMPLETE_THROUGH_MILLIS, nowMillis);
+    return tasks.stream()
+        .map(
+            task ->
+                new TaskStatistics(
+                    task.jobId(),
+                    task.task(),
+                    task.epoch(),
+                    values,
+                    List.of(),
+                    List.of(),
+                    Map.of(),
+                    List.of(),
+                    List.of(new TaskStatistics.SinkBacklog(task.task().stage(), 0, nowMillis))))
+        .toList();
   }
 
   /** An owner reports this record with its second checkpoint. Each takes one or two intervals. */

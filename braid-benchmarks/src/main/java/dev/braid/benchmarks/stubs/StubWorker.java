@@ -2,7 +2,11 @@ package dev.braid.benchmarks.stubs;
 
 import dev.braid.cli.cluster.LoopbackPorts;
 import dev.braid.core.control.ControlEnvironment;
+import dev.braid.core.control.ControlMessage.Grant;
+import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.Envelope;
+import dev.braid.core.control.StatisticsCodec;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.worker.WorkerAgent;
@@ -24,11 +28,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +44,21 @@ import org.jspecify.annotations.Nullable;
 final class StubWorker {
   private static final long LOAD_REPORT_INTERVAL_MILLIS = 3000;
 
-  /** What a group of stub workers shares. {@code storage} is the store's normalized URI. */
+  /**
+   * What a group of stub workers shares.
+   *
+   * @param storage the store's normalized URI
+   * @param stateUpdates wait for the control loop's spare time, because a real worker's heartbeat
+   *     never waits while 999 others apply a change
+   * @param grantDelayListener takes the nanoseconds from a heartbeat to each of its grants
+   */
   record Resources(
       List<String> coordinatorAddresses,
       String storage,
       EventLoop controlLoop,
       EventLoop dataLoop,
+      Queue<Runnable> stateUpdates,
+      LongConsumer grantDelayListener,
       Executor executor,
       @Nullable NodeTls tls,
       NodeClient client,
@@ -58,6 +73,7 @@ final class StubWorker {
   private @Nullable ScheduledFuture<?> scheduledStep;
   private long scheduledStepNanos;
   private boolean isStepQueued;
+  private int queuedUpdateCount;
 
   /** Binds two loopback ports, and registers with the coordinators. */
   StubWorker(String id, String rack, Resources resources) throws IOException {
@@ -119,7 +135,10 @@ final class StubWorker {
             .controlLoop()
             .getIoLoop()
             .scheduleWithFixedDelay(
-                () -> agent.reportLoad(tasks.createLoadMeasurement()),
+                () -> {
+                  agent.reportLoad(tasks.createLoadMeasurement());
+                  agent.reportStatistics(StatisticsCodec.encodeTasks(tasks.listStatistics()));
+                },
                 ThreadLocalRandom.current().nextLong(LOAD_REPORT_INTERVAL_MILLIS),
                 LOAD_REPORT_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -127,6 +146,43 @@ final class StubWorker {
 
   private void reportTasks(List<TaskReport> reports) {
     callAgent(() -> reports.forEach(agent::handleTaskReport));
+  }
+
+  private void handlePacket(byte[] packet) {
+    Envelope envelope = stateFilter.decodeMessage(packet);
+    if (envelope.message() instanceof StateUpdate) {
+      queuedUpdateCount++;
+      resources
+          .stateUpdates()
+          .add(
+              () -> {
+                queuedUpdateCount--;
+                agent.handleEnvelope(envelope);
+                stepAgent();
+              });
+    } else if (envelope.message() instanceof Grant grant) {
+      resources
+          .grantDelayListener()
+          .accept(SystemClock.INSTANCE.getNanos() - grant.heartbeat().sendTime().nanos());
+      agent.handleEnvelope(
+          queuedUpdateCount == 0
+              ? envelope
+              : new Envelope(envelope.clusterId(), envelope.senderAddress(), hideVersion(grant)));
+    } else {
+      agent.handleEnvelope(envelope);
+    }
+  }
+
+  /** Keeps the agent from requesting a change that has arrived, and is queued. */
+  private Grant hideVersion(Grant grant) {
+    return new Grant(
+        grant.heartbeat(),
+        grant.slot(),
+        grant.wallMillis(),
+        grant.generations(),
+        Math.min(grant.stateVersion(), agent.getClusterState().getVersion()),
+        grant.receivedReportSequence(),
+        grant.restoreShare());
   }
 
   private void callAgent(Runnable call) {
@@ -137,14 +193,19 @@ final class StubWorker {
               call.run();
               if (!isStepQueued) {
                 isStepQueued = true;
-                resources.controlLoop().execute(this::stepAgent);
+                resources
+                    .controlLoop()
+                    .execute(
+                        () -> {
+                          isStepQueued = false;
+                          stepAgent();
+                        });
               }
             });
   }
 
   /** A loop has one state machine, which would step all agents for each message to one of them. */
   private void stepAgent() {
-    isStepQueued = false;
     long dueNanos = agent.step();
     if (scheduledStep != null) {
       if (scheduledStepNanos <= dueNanos) {
@@ -191,7 +252,7 @@ final class StubWorker {
 
     @Override
     public boolean deliverPacket(int stream, byte[] packet) {
-      callAgent(() -> agent.handleEnvelope(stateFilter.decodeMessage(packet)));
+      callAgent(() -> handlePacket(packet));
       return true;
     }
   }

@@ -1,6 +1,7 @@
 package dev.braid.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** A blocking, thread-safe client of the HTTP API. Failed requests throw {@link ApiException}. */
 public final class BraidClient {
   private static final int MAX_BATCH_KEY_COUNT = 10_000;
+  private static final int TASK_PAGE_SIZE = 10_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** Covers a node's own timeouts for Kafka and the object store. */
@@ -236,9 +238,30 @@ public final class BraidClient {
     return Optional.ofNullable(status.path("instance").textValue());
   }
 
-  /** Returns the response that {@link #listTasks} parses, with all of its fields. */
+  public JsonNode getOverview(String job) {
+    return getJson(formatJobPath(job) + "/overview");
+  }
+
+  /** Returns the joined pages that {@link #listTasks} parses, with all of their tasks' fields. */
   public JsonNode getTasks(String job) {
-    return getJson(formatJobPath(job) + "/tasks");
+    ObjectNode listing = Json.MAPPER.createObjectNode();
+    ArrayNode tasks = listing.putArray("tasks");
+    String cursor = null;
+    do {
+      JsonNode page = getTaskPage(job, TASK_PAGE_SIZE, cursor);
+      page.path("tasks").forEach(tasks::add);
+      cursor = page.path("next_cursor").textValue();
+    } while (cursor != null);
+    return listing;
+  }
+
+  /** Returns at most {@code limit} tasks, from the {@code next_cursor} of the previous page on. */
+  public JsonNode getTaskPage(String job, int limit, @Nullable String cursor) {
+    return getJson(
+        formatJobPath(job)
+            + "/tasks?limit="
+            + limit
+            + (cursor == null ? "" : "&cursor=" + encodeSegment(cursor)));
   }
 
   public List<TaskInfo> listTasks(String job) {

@@ -90,6 +90,13 @@ public sealed interface ControlMessage {
   /** A worker sends its load every few seconds, for placement. */
   record LoadReport(int session, LoadMeasurement measurement) implements ControlMessage {}
 
+  /**
+   * A worker sends its tasks' statistics with its load, for the status of large jobs.
+   *
+   * @param encodedTasks only a status request decodes them
+   */
+  record StatisticsReport(int session, EncodedStatistics encodedTasks) implements ControlMessage {}
+
   /** A worker has seen more partitions in one of a job's input topics than the job lists. */
   record PartitionCount(int jobId, int topicIndex, int partitionCount) implements ControlMessage {}
 

@@ -1,10 +1,13 @@
 package dev.braid.core.control;
 
+import dev.braid.core.placement.ClusterHeader;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The periods of the control plane. The defaults are explained in {@code docs/coordination.md}.
  *
+ * @param heartbeatIntervalNanos the interval of a coordinator's ticks, and of the heartbeats in a
+ *     cluster that is within their budget
  * @param suspicionTimeoutNanos the silence after which a coordinator suspects a worker that has
  *     just joined or got tasks. For other workers it adapts to their heartbeats
  * @param joinSettleNanos how long after the last join the tasks of a restarted cluster wait for
@@ -26,6 +29,12 @@ public record ControlSettings(
           TimeUnit.SECONDS.toNanos(5),
           TimeUnit.SECONDS.toNanos(3));
 
+  /** The budget of 8,000 heartbeats a second for each coordinator. */
+  private static final long HEARTBEAT_SPACING_NANOS = 125_000;
+
+  /** A lease outlasts the loss of one heartbeat. */
+  private static final int MIN_HEARTBEATS_PER_LEASE = 3;
+
   public ControlSettings {
     if (heartbeatIntervalNanos <= 0
         || leaseNanos < 2 * heartbeatIntervalNanos
@@ -37,6 +46,13 @@ public record ControlSettings(
               .formatted(
                   leaseNanos, heartbeatIntervalNanos, suspicionTimeoutNanos, takeoverDelayNanos));
     }
+  }
+
+  /** Returns the time between a worker's heartbeats: 250 ms by default with 2,000 workers. */
+  public long computeHeartbeatIntervalNanos(ClusterHeader cluster) {
+    long budgetNanos = cluster.expectedWorkerCount() * HEARTBEAT_SPACING_NANOS;
+    return Math.max(
+        heartbeatIntervalNanos, Math.min(budgetNanos, leaseNanos / MIN_HEARTBEATS_PER_LEASE));
   }
 
   /**

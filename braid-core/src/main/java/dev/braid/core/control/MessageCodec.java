@@ -45,7 +45,7 @@ import java.util.function.Function;
 
 /** The wire format: format version, cluster id, sender address, message type, and the fields. */
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 7;
+  private static final int FORMAT_VERSION = 8;
 
   /** A message's type on the wire is the index of its format here. */
   private static final List<Format<?>> FORMATS =
@@ -100,8 +100,9 @@ public final class MessageCodec {
           new Format<>(
               StateUpdate.class,
               (writer, update) ->
-                  FieldCodec.writeList(writer, update.changes(), StateCodec::writeChange),
-              reader -> new StateUpdate(FieldCodec.readList(reader, StateCodec::readChange))),
+                  FieldCodec.writeList(writer, update.changes(), StateCodec::writeCompactChange),
+              reader ->
+                  new StateUpdate(FieldCodec.readList(reader, StateCodec::readCompactChange))),
           new Format<>(TaskReports.class, MessageCodec::writeReports, MessageCodec::readReports),
           new Format<>(
               ControlMessage.LoadReport.class,
@@ -112,6 +113,16 @@ public final class MessageCodec {
               reader ->
                   new ControlMessage.LoadReport(
                       reader.readVarInt(), LoadMeasurement.readFrom(reader))),
+          new Format<>(
+              ControlMessage.StatisticsReport.class,
+              (writer, report) -> {
+                writer.writeVarLong(report.session());
+                writer.writeSizedBytes(
+                    report.encodedTasks().bytes(), 0, report.encodedTasks().bytes().length);
+              },
+              reader ->
+                  new ControlMessage.StatisticsReport(
+                      reader.readVarInt(), new EncodedStatistics(reader.readSizedBytes()))),
           new Format<>(
               PartitionCount.class,
               (writer, count) -> {

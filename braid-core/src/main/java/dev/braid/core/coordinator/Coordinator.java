@@ -58,9 +58,6 @@ import org.jspecify.annotations.Nullable;
  * failure is an {@link OperationException}.
  */
 public final class Coordinator {
-  /** A round reads all sessions. At 2,000 workers, checkpoint records wait for the next tick. */
-  private static final long RECORD_DELAY_PER_WORKER_NANOS = 75_000;
-
   private final ControlEnvironment environment;
   private final Clock clock;
   private final Consumer<String> onFatalError;
@@ -83,16 +80,15 @@ public final class Coordinator {
   private final StatusRelay statusRelay;
   private final ReportRelay reportRelay;
   private final PreloadTable preloads = new PreloadTable();
+  private final StatisticsTable statistics;
   private final RecoveryLog recoveries;
   private final ShutdownTracker shutdown;
   private final DeletionChecks deletionChecks;
   private final Planner planner;
   private final OperationQueue operations;
   private final StatusView statusView;
+  private final RoundSchedule rounds;
   private @Nullable PeerStatus lastStatus;
-  private long nextTickNanos;
-  private long nextRoundNanos;
-
   private boolean isHalted;
   private boolean isExiting;
 
@@ -117,6 +113,7 @@ public final class Coordinator {
     clock = environment.clock();
     grants = new GrantLog(grantSection);
     ControlSettings settings = environment.settings();
+    rounds = new RoundSchedule(settings.heartbeatIntervalNanos());
     messenger = new Messenger(environment.transport(), node.address());
     pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
     probe = new StoreProbe(store, environment, this::requestRound, this::haltProcess);
@@ -151,6 +148,7 @@ public final class Coordinator {
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
+    statistics = new StatisticsTable(clock);
     statusRelay = new StatusRelay(messenger, peers, detector);
     reportRelay = new ReportRelay(messenger, detector, reports);
     recoveries = new RecoveryLog(clock, detector, reports);
@@ -290,6 +288,8 @@ public final class Coordinator {
       publisher.handleStateRequest(sender, request.knownVersion());
     } else if (message instanceof ControlMessage.LoadReport report) {
       planner.recordLoad(report, getClusterState());
+    } else if (message instanceof ControlMessage.StatisticsReport report) {
+      statistics.recordReport(report, getClusterState());
     } else if (message instanceof PartitionCount count) {
       planner.recordPartitionCount(count, getClusterState());
     } else if (message instanceof ControlMessage.RuleSwitchRequest request) {
@@ -323,18 +323,14 @@ public final class Coordinator {
   public long step() {
     checkForPause();
     long now = clock.getNanos();
-    if (now >= nextRoundNanos) {
-      boolean isTick = now >= nextTickNanos;
-      if (isTick) {
-        nextTickNanos = now + environment.settings().heartbeatIntervalNanos();
-      }
-      long expiryNanos = grants.findNextExpiryNanos(membership.getAdmissionNanos(), now);
-      nextRoundNanos =
-          Math.min(nextTickNanos, Math.min(expiryNanos, detector.findNextTimeoutNanos()));
+    if (now >= rounds.getNextRoundNanos()) {
+      boolean isTick = rounds.startRound(now, getClusterState().getSessions().size());
+      rounds.requestRoundAt(grants.findNextExpiryNanos(membership.getAdmissionNanos(), now));
+      rounds.requestRoundAt(detector.findNextTimeoutNanos());
       runRound(isTick);
       granter.setPermit(createPermit());
     }
-    return Math.min(nextRoundNanos, isHalted ? Clock.NEVER : replica.sendDueAttempts());
+    return Math.min(rounds.getNextRoundNanos(), isHalted ? Clock.NEVER : replica.sendDueAttempts());
   }
 
   /** Stores a new job, or resumes a cancelled one that has the same name and plan. */
@@ -429,12 +425,7 @@ public final class Coordinator {
   /** Returns the reports of the job's tasks that have failed or know of a result loss. */
   public List<TaskReport> listFailures(String jobName) {
     JobState job = getClusterState().findJob(jobName);
-    return job == null
-        ? List.of()
-        : job.listPlacements().stream()
-            .map(reports::findReport)
-            .filter(report -> report != null && report.needsRepair())
-            .toList();
+    return job == null ? List.of() : statusView.listFailures(getClusterState(), job);
   }
 
   /**
@@ -483,6 +474,11 @@ public final class Coordinator {
 
   public HeartbeatStatistics collectHeartbeatStatistics() {
     return detector.collectStatistics();
+  }
+
+  /** Returns what the workers have sent in the last seconds, for the tasks of all jobs. */
+  public List<PushedStatistics> listPushedStatistics() {
+    return statistics.listRecentReports();
   }
 
   public List<JobStatus> listJobs() {
@@ -614,8 +610,7 @@ public final class Coordinator {
       if (reports.recordReports(message, state)) {
         requestRound();
       } else if (message.reports().stream().anyMatch(TaskReport::hasCheckpointRecord)) {
-        long delayNanos = state.getSessions().size() * RECORD_DELAY_PER_WORKER_NANOS;
-        nextRoundNanos = Math.min(nextRoundNanos, clock.getNanos() + delayNanos);
+        requestDeferredRound();
       }
       message.reports().forEach(shutdown::recordReport);
       recoveries.updatePhases(state);
@@ -636,7 +631,7 @@ public final class Coordinator {
     if (session != null && session.registration().equals(registration)) {
       messenger.sendMessage(sender, new VersionNotice(getClusterState().getVersion()));
     } else if (planner.queueJoinRequest(registration)) {
-      requestRound();
+      requestDeferredRound();
     }
   }
 
@@ -743,7 +738,11 @@ public final class Coordinator {
   }
 
   private void requestRound() {
-    nextRoundNanos = 0;
+    rounds.requestRound();
+  }
+
+  private void requestDeferredRound() {
+    rounds.requestDeferredRound(clock.getNanos(), getClusterState().getSessions().size());
   }
 
   private void haltProcess(String message) {
@@ -768,6 +767,7 @@ public final class Coordinator {
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);
       preloads.handleChange(change);
+      statistics.handleChange(change, current);
       takeover.handleChange(change);
       grants.handleState(current);
       deletionChecks.handleState(current);

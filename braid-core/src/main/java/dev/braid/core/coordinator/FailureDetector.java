@@ -38,6 +38,10 @@ final class FailureDetector {
   private final Map<String, Liveness> revokedByNodeId = new HashMap<>();
   private final GapHistogram gaps = new GapHistogram();
   private final LeaseLapseTracker lapses;
+
+  /** What the cluster's size adds to the heartbeat interval. It is no part of a gap or silence. */
+  private long intervalExtensionNanos;
+
   private long lastActivityNanos;
   private long stalledNanos;
   private long observationStartNanos;
@@ -82,6 +86,9 @@ final class FailureDetector {
 
   /** Tracks the active sessions of {@code state}, to which {@code change} has led. */
   void handleStateChange(ClusterState previous, ClusterState state, StateChange change) {
+    intervalExtensionNanos =
+        settings.computeHeartbeatIntervalNanos(state.getHeader())
+            - settings.heartbeatIntervalNanos();
     revokedByNodeId
         .values()
         .removeIf(revoked -> clock.getNanos() - revoked.lastHeartbeatNanos > HISTORY_NANOS);
@@ -388,7 +395,7 @@ final class FailureDetector {
   }
 
   private long getMinStallNanos() {
-    return 3 * settings.heartbeatIntervalNanos();
+    return 3 * settings.heartbeatIntervalNanos() + intervalExtensionNanos;
   }
 
   private long getReconnectTimeoutNanos() {
@@ -397,6 +404,7 @@ final class FailureDetector {
 
   private long computeSuspicionNanos(Liveness liveness) {
     return liveness.lastHeartbeatNanos
+        + intervalExtensionNanos
         + liveness.timeout.getNanos()
         + (stalledNanos - liveness.stalledNanosAtHeartbeat);
   }
@@ -408,7 +416,7 @@ final class FailureDetector {
       if (gapNanos >= getMinStallNanos() && gapNanos < settings.getMaxSuspicionTimeoutNanos()) {
         recordStall(liveness);
       }
-      liveness.timeout.recordGap(gapNanos, clock.getNanos());
+      liveness.timeout.recordGap(gapNanos - intervalExtensionNanos, clock.getNanos());
     }
   }
 
@@ -418,7 +426,7 @@ final class FailureDetector {
   }
 
   private long getWarmUpEndNanos() {
-    return observationStartNanos + 2 * settings.heartbeatIntervalNanos();
+    return observationStartNanos + 2 * (settings.heartbeatIntervalNanos() + intervalExtensionNanos);
   }
 
   private boolean isIsolated(long now) {

@@ -10,6 +10,8 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The last report of every task. Workers send theirs again to a coordinator that lacks some. */
 final class ReportTable {
   private final Clock clock;
-  private final Map<Long, Entry> entries = new HashMap<>();
+
+  /** Task keys differ in their middle bits, and would collide in a {@link HashMap}. */
+  private final Long2ObjectMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
   /** The tasks whose last report says that the epoch has ended. */
   private final Map<Long, TaskReport> endReports = new LinkedHashMap<>();

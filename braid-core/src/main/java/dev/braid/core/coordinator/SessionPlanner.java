@@ -17,12 +17,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides which sessions to fence, revoke and admit. Only a stored draft has an effect. */
 final class SessionPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(SessionPlanner.class);
+
+  /** Every worker receives every write, so joins are written 500 ms apart at 2,000 workers. */
+  private static final long JOIN_INTERVAL_PER_SESSION_NANOS = 250_000;
+
+  /** A write takes about this long, and so collects the joins of a smaller cluster by itself. */
+  private static final long MIN_JOIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Clock clock;
   private final ControlSettings settings;
@@ -37,6 +44,8 @@ final class SessionPlanner {
 
   /** The sessions that are proved to have ended, until the state no longer has them. */
   private final Set<Integer> endedSessionIds = new TreeSet<>();
+
+  private long nextJoinNanos = Long.MIN_VALUE;
 
   private record JoinAttempt(WorkerRegistration registration, long arrivalNanos) {}
 
@@ -59,6 +68,11 @@ final class SessionPlanner {
     // A change that both revokes and fences a session is logged after this call.
     revocationCauses.keySet().removeIf(id -> previous.findSession(id) == null);
     endedSessionIds.removeIf(id -> current.findSession(id) == null);
+    long joinIntervalNanos = current.getSessions().size() * JOIN_INTERVAL_PER_SESSION_NANOS;
+    if (current.getHeader().lastSessionId() > previous.getHeader().lastSessionId()
+        && joinIntervalNanos >= MIN_JOIN_INTERVAL_NANOS) {
+      nextJoinNanos = clock.getNanos() + joinIntervalNanos;
+    }
     for (WorkerSession session : change.sessions()) {
       JoinAttempt attempt = joinsByAddress.get(session.getNode().address());
       if (attempt != null && attempt.registration().equals(session.registration())) {
@@ -157,6 +171,9 @@ final class SessionPlanner {
   private void addJoins(StateDraft draft) {
     long now = clock.getNanos();
     joinsByAddress.values().removeIf(join -> now - join.arrivalNanos() > settings.leaseNanos());
+    if (now < nextJoinNanos && draft.isEmpty()) {
+      return;
+    }
     Set<String> addedNodeIds = new HashSet<>();
     for (JoinAttempt join : joinsByAddress.values()) {
       NodeInfo node = join.registration().node();

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
  * the connection that carries its grants. Recoveries are not limited.
  */
 final class StartPacer {
-  /** Tasks times workers in one change, and so 1,000 tasks at 2,000 workers. */
-  private static final int MAX_DELIVERIES_PER_CHANGE = 2_000_000;
+  /** Tasks times workers in one change, and so 2,000 tasks at 2,000 workers. */
+  private static final int MAX_DELIVERIES_PER_CHANGE = 4_000_000;
 
   /** 40,000 tasks on 2,000 workers wait for 8 s in all. */
   private static final long NANOS_PER_DELIVERY = 100;

@@ -4,17 +4,22 @@ import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Sends workers the stored state: changes as they are written, and what a worker is missing. */
 final class StatePublisher {
   private final Messenger messenger;
   private final StateReplica replica;
 
-  /** Encoded once for each version, because all workers of a restarted cluster ask for one. */
-  private byte[] snapshotMessage = new byte[0];
+  /**
+   * The replies that lead to {@link #replyVersion}, by the version that they start from, or 0 for
+   * the snapshot. All workers ask for the same one if a broadcast was lost or the cluster restarts.
+   */
+  private final Map<Long, byte[]> encodedReplies = new HashMap<>();
 
-  private long snapshotVersion;
+  private long replyVersion;
 
   StatePublisher(Messenger messenger, StateReplica replica) {
     this.messenger = messenger;
@@ -36,15 +41,18 @@ final class StatePublisher {
     if (knownVersion >= state.getVersion()) {
       return;
     }
+    if (replyVersion != state.getVersion()) {
+      replyVersion = state.getVersion();
+      encodedReplies.clear();
+    }
     List<StateChange> changes = replica.listChangesAfter(knownVersion);
-    if (!changes.isEmpty()) {
-      messenger.sendMessage(workerAddress, new StateUpdate(changes));
-      return;
-    }
-    if (snapshotVersion != state.getVersion()) {
-      snapshotVersion = state.getVersion();
-      snapshotMessage = messenger.encodeMessage(new StateUpdate(List.of(state.createSnapshot())));
-    }
-    messenger.sendEncodedMessage(workerAddress, snapshotMessage);
+    messenger.sendEncodedMessage(
+        workerAddress,
+        encodedReplies.computeIfAbsent(
+            changes.isEmpty() ? 0 : knownVersion,
+            baseVersion ->
+                messenger.encodeMessage(
+                    new StateUpdate(
+                        changes.isEmpty() ? List.of(state.createSnapshot()) : changes))));
   }
 }

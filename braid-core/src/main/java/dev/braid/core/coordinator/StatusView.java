@@ -13,11 +13,17 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Joins the stored state with what this coordinator has heard from workers and peers. */
 final class StatusView {
@@ -26,6 +32,12 @@ final class StatusView {
   private final ReportTable reports;
   private final PreloadTable preloads;
   private final IntPredicate isQuarantined;
+
+  /** These follow from a version of the state, and most requests find the previous one's. */
+  private final Map<Integer, List<TaskPlacement>> placementsByJobId = new HashMap<>();
+
+  private long cachedVersion;
+  private @Nullable Map<Integer, Integer> cachedTaskCounts;
 
   StatusView(
       FailureDetector detector,
@@ -46,7 +58,10 @@ final class StatusView {
         IntStream.range(0, nodes.size())
             .mapToObj(slot -> new CoordinatorStatus(nodes.get(slot), peers.isReachable(slot)))
             .toList();
-    Map<Integer, Integer> taskCounts = state.countTasksBySession();
+    updateCache(state);
+    Map<Integer, Integer> taskCounts =
+        cachedTaskCounts == null ? state.countTasksBySession() : cachedTaskCounts;
+    cachedTaskCounts = taskCounts;
     List<WorkerStatus> workers =
         state.getSessions().stream()
             .map(session -> describeWorker(session, taskCounts.getOrDefault(session.id(), 0)))
@@ -93,7 +108,37 @@ final class StatusView {
   }
 
   List<TaskStatus> describeTasks(ClusterState state, JobState job) {
-    return job.listPlacements().stream().map(placement -> describeTask(state, placement)).toList();
+    Int2ObjectMap<NodeInfo> nodes = new Int2ObjectOpenHashMap<>();
+    IntSet liveSessionIds = new IntOpenHashSet();
+    for (WorkerSession session : state.getSessions()) {
+      nodes.put(session.id(), session.getNode());
+      if (!detector.isUnreachable(session.id()) || detector.isHealthyAtPeer(session.id())) {
+        liveSessionIds.add(session.id());
+      }
+    }
+    return listPlacements(state, job).stream()
+        .map(placement -> describeTask(placement, nodes, liveSessionIds))
+        .toList();
+  }
+
+  List<TaskReport> listFailures(ClusterState state, JobState job) {
+    return listPlacements(state, job).stream()
+        .map(reports::findReport)
+        .filter(report -> report != null && report.needsRepair())
+        .toList();
+  }
+
+  private List<TaskPlacement> listPlacements(ClusterState state, JobState job) {
+    updateCache(state);
+    return placementsByJobId.computeIfAbsent(job.getId(), jobId -> job.listPlacements());
+  }
+
+  private void updateCache(ClusterState state) {
+    if (state.getVersion() != cachedVersion) {
+      cachedVersion = state.getVersion();
+      placementsByJobId.clear();
+      cachedTaskCounts = null;
+    }
   }
 
   private WorkerStatus describeWorker(WorkerSession session, int taskCount) {
@@ -111,23 +156,19 @@ final class StatusView {
         session.getNode(), session.id(), session.registration().loopCount(), state, taskCount);
   }
 
-  private TaskStatus describeTask(ClusterState state, TaskPlacement placement) {
-    WorkerSession session = state.findSession(placement.session());
-    WorkerSession successor = state.findSession(placement.getSuccessorSession());
+  private TaskStatus describeTask(
+      TaskPlacement placement, Int2ObjectMap<NodeInfo> nodes, IntSet liveSessionIds) {
     TaskReport report = reports.findReport(placement);
     TaskState reportedState = report == null ? TaskState.RESTORING : report.state();
     return new TaskStatus(
         placement.task(),
-        session == null ? null : session.getNode(),
+        nodes.get(placement.session()),
         placement.loop(),
         placement.epoch(),
-        detector.isUnreachable(placement.session())
-                && !detector.isHealthyAtPeer(placement.session())
-            ? null
-            : reportedState,
+        liveSessionIds.contains(placement.session()) ? reportedState : null,
         reports.findLastCause(placement),
         report == null ? 0 : report.restoredBytes(),
-        successor == null ? null : successor.getNode(),
+        nodes.get(placement.getSuccessorSession()),
         placement.isMoving(),
         preloads.isPreloaded(placement));
   }

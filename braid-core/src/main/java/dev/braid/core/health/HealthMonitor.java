@@ -75,6 +75,11 @@ public final class HealthMonitor {
     return warmUp.isFinished(clock.getNanos());
   }
 
+  /** Sets the time after which the next round is due. */
+  public void setRoundInterval(long intervalNanos) {
+    threads.values().forEach(thread -> thread.setRoundInterval(intervalNanos));
+  }
+
   public void handleRevocation() {
     quarantine.handleRevocation();
     services.requireNewAnswers();

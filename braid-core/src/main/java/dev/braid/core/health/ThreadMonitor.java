@@ -16,8 +16,8 @@ final class ThreadMonitor {
   private final Clock clock;
   private final HealthProber prober;
   private final WorkerThread thread;
-  private final long roundIntervalNanos;
   private final SampleWindow recentLagNanos = new SampleWindow(WINDOW_ROUND_COUNT);
+  private long roundIntervalNanos;
   private long lastRoundNanos = Clock.NEVER;
   private long probeNanos;
   private long lastLagNanos;
@@ -31,6 +31,10 @@ final class ThreadMonitor {
     this.prober = prober;
     this.thread = thread;
     this.roundIntervalNanos = roundIntervalNanos;
+  }
+
+  void setRoundInterval(long intervalNanos) {
+    roundIntervalNanos = intervalNanos;
   }
 
   void runRound() {

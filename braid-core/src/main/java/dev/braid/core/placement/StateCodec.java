@@ -10,6 +10,7 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.state.Horizon;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,21 @@ public final class StateCodec {
   private StateCodec() {}
 
   public static void writeChange(ByteWriter writer, StateChange change) {
+    writeFieldsBeforeTasks(writer, change);
+    FieldCodec.writeList(writer, change.tasks(), StateCodec::writeTask);
+  }
+
+  /** Writes the form for workers, which is never stored. It reorders the tasks. */
+  public static void writeCompactChange(ByteWriter writer, StateChange change) {
+    writeFieldsBeforeTasks(writer, change);
+    PlacementRunCodec.writePlacements(writer, change.tasks());
+  }
+
+  public static StateChange readCompactChange(ByteReader reader) {
+    return readChange(reader, FORMAT_VERSION, PlacementRunCodec::readPlacements);
+  }
+
+  private static void writeFieldsBeforeTasks(ByteWriter writer, StateChange change) {
     writer.writeVarLong(change.baseVersion());
     writer.writeVarLong(change.version());
     writeHeader(writer, change.header());
@@ -31,7 +47,6 @@ public final class StateCodec {
     FieldCodec.writeIntegers(writer, change.fencedSessions());
     FieldCodec.writeList(writer, change.jobs(), StateCodec::writeJob);
     FieldCodec.writeIntegers(writer, change.removedJobs());
-    FieldCodec.writeList(writer, change.tasks(), StateCodec::writeTask);
   }
 
   public static StateChange readChange(ByteReader reader) {
@@ -40,6 +55,14 @@ public final class StateCodec {
 
   /** Reads a change that was stored with {@code formatVersion}. */
   public static StateChange readChange(ByteReader reader, int formatVersion) {
+    return readChange(
+        reader,
+        formatVersion,
+        tasks -> FieldCodec.readList(tasks, item -> readTask(item, formatVersion)));
+  }
+
+  private static StateChange readChange(
+      ByteReader reader, int formatVersion, Function<ByteReader, List<TaskPlacement>> taskReader) {
     return new StateChange(
         reader.readVarLong(),
         reader.readVarLong(),
@@ -49,7 +72,7 @@ public final class StateCodec {
         FieldCodec.readIntegers(reader),
         FieldCodec.readList(reader, item -> readJob(item, formatVersion)),
         FieldCodec.readIntegers(reader),
-        FieldCodec.readList(reader, item -> readTask(item, formatVersion)));
+        taskReader.apply(reader));
   }
 
   /** Reads a change of any format version only as far as its cluster id. */
@@ -233,7 +256,7 @@ public final class StateCodec {
         FieldCodec.readList(reader, ByteReader::readVarLong));
   }
 
-  private static void writeTask(ByteWriter writer, TaskPlacement placement) {
+  static void writeTask(ByteWriter writer, TaskPlacement placement) {
     writer.writeVarLong(placement.jobId());
     writer.writeVarLong(placement.task().pack());
     writer.writeVarLong(placement.epoch());
@@ -257,7 +280,7 @@ public final class StateCodec {
     placement.checkpoints().writeTo(writer);
   }
 
-  private static TaskPlacement readTask(ByteReader reader, int formatVersion) {
+  static TaskPlacement readTask(ByteReader reader, int formatVersion) {
     return new TaskPlacement(
         reader.readVarInt(),
         TaskId.unpack(reader.readVarInt()),

@@ -14,6 +14,7 @@ import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.control.EncodedStatistics;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.MessageCodec;
 import dev.braid.core.control.Messenger;
@@ -176,6 +177,14 @@ public final class WorkerAgent {
     }
   }
 
+  /** Sends the tasks' statistics to the coordinators, if this worker has a session. */
+  public void reportStatistics(EncodedStatistics encodedTasks) {
+    Session current = session;
+    if (current != null && encodedTasks.bytes().length > 0) {
+      broadcastMessage(new ControlMessage.StatisticsReport(current.id(), encodedTasks));
+    }
+  }
+
   /** Passes {@code proposal} on at once, since its source may be waiting at that offset. */
   public void handleSwitchProposal(SwitchProposal proposal) {
     broadcastMessage(new ControlMessage.RuleSwitchRequest(proposal));
@@ -257,12 +266,14 @@ public final class WorkerAgent {
     }
     long now = environment.clock().getNanos();
     if (now >= nextHeartbeatNanos) {
-      nextHeartbeatNanos = now + environment.settings().heartbeatIntervalNanos();
+      long intervalNanos = environment.settings().computeHeartbeatIntervalNanos(state.getHeader());
+      nextHeartbeatNanos = now + intervalNanos;
       WorkerHealth measuredHealth =
           health.runRound(
               state,
               current == null ? WorkerSession.NONE : current.id(),
               current != null && current.tasks().hasKafkaTask());
+      health.setRoundInterval(intervalNanos);
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
       } else {

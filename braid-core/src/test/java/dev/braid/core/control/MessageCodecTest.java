@@ -143,6 +143,7 @@ class MessageCodecTest {
                 1.25,
                 0.125,
                 List.of(new TaskLoad(1L << 32, 3, 0.25, 0.75, 1L << 33)))),
+        new ControlMessage.StatisticsReport(9, new EncodedStatistics(new byte[] {1, 2, 3})),
         new ControlMessage.StateRequest(4),
         new ControlMessage.StateUpdate(List.of(change)),
         new ControlMessage.TaskReports(

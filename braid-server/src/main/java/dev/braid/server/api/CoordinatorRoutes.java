@@ -178,11 +178,12 @@ public final class CoordinatorRoutes {
   }
 
   private CompletableFuture<Response> listTasks(Request request) {
+    TaskListing.Page page = TaskListing.Page.ofRequest(request);
     return captureJob(request.getSegment(Routes.JOB))
         .thenCompose(
             job ->
-                JobStatistics.collectFromWorkers(client, job)
-                    .thenApply(statistics -> TaskListing.describeTasks(job, statistics)))
+                JobStatistics.collectStatistics(client, job)
+                    .thenApply(statistics -> TaskListing.describeTasks(job, statistics, page)))
         .thenApply(Response::ofJson);
   }
 
@@ -244,7 +245,7 @@ public final class CoordinatorRoutes {
   }
 
   private CompletableFuture<JobReport> describeJob(JobSnapshot job) {
-    return JobStatistics.collectFromWorkers(client, job)
+    return JobStatistics.collectStatistics(client, job)
         .thenCompose(statistics -> describeJob(job, statistics));
   }
 
@@ -264,7 +265,7 @@ public final class CoordinatorRoutes {
     return captureJob(name)
         .thenCompose(
             job ->
-                JobStatistics.collectSample(client, job)
+                JobStatistics.collectStatistics(client, job)
                     .thenCompose(statistics -> completeObservation(job, statistics)));
   }
 
@@ -289,11 +290,11 @@ public final class CoordinatorRoutes {
             Routes.GET_KNOWN_REJECTIONS.createTarget(job.id()),
             PartitionRejections[].class)
         .thenCombine(
-            access.submitQuery(Coordinator::listJobs),
-            (replies, jobs) -> {
+            access.submitQuery(Coordinator::getClusterState),
+            (replies, state) -> {
               replies.forEach(entries -> rejections.mergeEntries(job.id(), List.of(entries)));
               Set<Integer> jobIds =
-                  jobs.stream().map(status -> status.topology().id()).collect(Collectors.toSet());
+                  state.getJobs().stream().map(JobState::getId).collect(Collectors.toSet());
               rejections.retainJobs(jobIds);
               deliveries.retainJobs(jobIds);
               return rejections.listEntries(job.id());

@@ -91,13 +91,12 @@ public final class DeliveryTracker {
     return delivery;
   }
 
-  /** A task whose worker was asked and has not answered keeps the problems of its last answer. */
+  /** A task without statistics keeps the problems of its last ones. */
   private Map<TaskId, TaskStatistics> findAffectedTasks(JobSnapshot job, JobStatistics statistics) {
     Map<TaskId, TaskStatistics> previous =
         entriesByJobId.getOrDefault(job.getTopology().id(), NO_ENTRY).affectedTasks();
     Map<TaskId, TaskStatistics> affectedTasks = new HashMap<>();
     for (TaskStatus task : job.tasks()) {
-      boolean wasAsked = !statistics.isSample() || JobOverview.isAlwaysSampled(task.task());
       statistics
           .findTask(task.task())
           .or(
@@ -105,8 +104,7 @@ public final class DeliveryTracker {
                   Optional.ofNullable(previous.get(task.task()))
                       .filter(
                           last ->
-                              wasAsked
-                                  && last.epoch() == task.epoch()
+                              last.epoch() == task.epoch()
                                   && Delivery.isExpectedIn(job.status().state())))
           .filter(reported -> !reported.problems().isEmpty())
           .ifPresent(reported -> affectedTasks.put(task.task(), reported));

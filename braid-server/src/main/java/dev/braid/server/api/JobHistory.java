@@ -30,17 +30,30 @@ final class JobHistory {
 
   private record Entry(long nanos, Sample sample) {}
 
+  private record Position(long offset, long nanos, double recordsPerSecond) {
+    /** Two samples whose measurements are closer than this have read the same pushed report. */
+    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    Position advanceTo(Position next) {
+      long intervalNanos = next.nanos - nanos;
+      return intervalNanos < MIN_INTERVAL_NANOS
+          ? this
+          : new Position(
+              Math.max(offset, next.offset),
+              next.nanos,
+              1e9 * Math.max(0, next.offset - offset) / intervalNanos);
+    }
+  }
+
   private final Deque<Entry> entries = new ArrayDeque<>();
 
   /** The highest of each source, so that the replay after a restart is not counted again. */
-  private final Map<TaskId, Long> positions = new HashMap<>();
+  private final Map<TaskId, Position> positions = new HashMap<>();
 
   private Map<TaskId, Long> completeThroughMillis = Map.of();
 
   void addSample(long nowNanos, long wallMillis, JobSnapshot job, JobStatistics statistics) {
-    boolean hasBaseline = !positions.isEmpty();
-    long recordCount = advancePositions(statistics);
-    Entry previous = entries.peekLast();
+    Long recordsPerSecond = measureRecordRate(nowNanos, statistics);
     long[] staleness =
         updateCompleteness(job, statistics).stream()
             .mapToLong(millis -> Math.max(0, wallMillis - millis))
@@ -49,9 +62,7 @@ final class JobHistory {
     Sample sample =
         new Sample(
             wallMillis,
-            previous == null || !hasBaseline
-                ? null
-                : Math.round(1e9 * recordCount / (nowNanos - previous.nanos())),
+            recordsPerSecond,
             statistics.sumOverSources(TaskMetric.LAG_OFFSETS),
             staleness.length == 0 ? null : staleness[(staleness.length - 1) / 2],
             staleness.length == 0 ? null : staleness[staleness.length - 1],
@@ -72,17 +83,23 @@ final class JobHistory {
     return completeThroughMillis.size();
   }
 
-  private long advancePositions(JobStatistics statistics) {
-    long recordCount = 0;
+  /** Sums the sources' own rates, since pushed statistics are measured at different times. */
+  private @Nullable Long measureRecordRate(long nowNanos, JobStatistics statistics) {
+    boolean hasBaseline = !positions.isEmpty();
+    double recordsPerSecond = 0;
     for (TaskStatistics source : statistics.listSources()) {
-      Long position = source.values().get(TaskMetric.POSITION);
+      Long offset = source.values().get(TaskMetric.POSITION);
       // The sources of added views read the same records again.
-      if (position != null && source.task().stage() == 0) {
-        recordCount += Math.max(0, position - positions.getOrDefault(source.task(), position));
-        positions.merge(source.task(), position, Math::max);
+      if (offset != null && source.task().stage() == 0) {
+        long nanos =
+            nowNanos - TimeUnit.MILLISECONDS.toNanos(statistics.getAgeMillis(source.task()));
+        recordsPerSecond +=
+            positions
+                .merge(source.task(), new Position(offset, nanos, 0), Position::advanceTo)
+                .recordsPerSecond();
       }
     }
-    return recordCount;
+    return hasBaseline ? Math.round(recordsPerSecond) : null;
   }
 
   /** A task that is down keeps its last time, so its keys' staleness grows in the samples too. */
@@ -93,6 +110,10 @@ final class JobHistory {
       if (task.kind() == TaskKind.AGGREGATE) {
         long millis =
             statistics.getValues(task).getOrDefault(TaskMetric.COMPLETE_THROUGH_MILLIS, 0L);
+        if (millis > 0) {
+          // The age of the statistics is no staleness of the rows.
+          millis += statistics.getAgeMillis(task);
+        }
         if (status.state() != TaskState.RUNNING) {
           millis = Math.max(millis, completeThroughMillis.getOrDefault(task, 0L));
         }

@@ -32,6 +32,7 @@ record JobReport(
     String consumerGroup,
     int taskCount,
     int runningTaskCount,
+    long statisticsAgeMs,
     @Nullable Long lagOffsets,
     @Nullable String completeThrough,
     List<SinkLag> sinks,
@@ -103,6 +104,7 @@ record JobReport(
         TopicAdministrator.formatGroupId(job),
         snapshot.status().taskCount(),
         snapshot.status().runningTaskCount(),
+        statistics.computeMaxAgeMillis(),
         statistics.sumOverSources(TaskMetric.LAG_OFFSETS),
         statistics
             .summarizeMetric(TaskKind.AGGREGATE, TaskMetric.COMPLETE_THROUGH_MILLIS)

@@ -2,6 +2,7 @@ package dev.braid.server.api;
 
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.PushedStatistics;
 import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.job.JobTopology;
@@ -16,7 +17,8 @@ record JobSnapshot(
     List<TaskStatus> tasks,
     List<Recovery> recoveries,
     List<ResultLoss> resultLosses,
-    Optional<String> takeoverWait) {
+    Optional<String> takeoverWait,
+    List<PushedStatistics> pushedStatistics) {
   static Optional<JobSnapshot> captureJob(Coordinator coordinator, String name) {
     return Optional.ofNullable(coordinator.findJob(name))
         .map(
@@ -27,7 +29,8 @@ record JobSnapshot(
                     coordinator.listRecoveries(name),
                     RepairPlanner.listResultLosses(
                         status.topology(), coordinator.listFailures(name)),
-                    coordinator.describeTakeoverWait()));
+                    coordinator.describeTakeoverWait(),
+                    coordinator.listPushedStatistics()));
   }
 
   JobTopology getTopology() {

@@ -1,88 +1,130 @@
 package dev.braid.server.api;
 
+import dev.braid.core.control.StatisticsCodec;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.NodeInfo;
-import dev.braid.server.http.Route;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The statistics of the current epochs of a job's tasks, from the workers that answered. */
+/**
+ * The statistics of the current epochs of a job's tasks. Those of a small job are polled, and so
+ * are current. Those of a large one are what its workers have last pushed.
+ */
 final class JobStatistics {
+  private static final int MAX_POLLED_WORKER_COUNT = 32;
+  private static final int MAX_POLLED_TASK_COUNT = 4_096;
+
+  private record Entry(TaskStatistics statistics, long ageMillis) {}
+
   private final List<TaskStatus> tasks;
-  private final boolean isSample;
-  private final Map<TaskId, TaskStatistics> statisticsByTask = new LinkedHashMap<>();
+  private final Map<TaskId, Entry> entriesByTask = new LinkedHashMap<>();
 
   JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported) {
-    this(tasks, reported, /* isSample= */ false);
+    this(tasks, reported.stream().map(statistics -> new Entry(statistics, 0)));
   }
 
-  private JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported, boolean isSample) {
+  private JobStatistics(List<TaskStatus> tasks, Stream<Entry> entries) {
     this.tasks = tasks;
-    this.isSample = isSample;
-    Map<TaskId, Integer> epochs = new LinkedHashMap<>();
-    tasks.forEach(task -> epochs.put(task.task(), task.epoch()));
-    for (TaskStatistics statistics : reported) {
-      if (Objects.equals(epochs.get(statistics.task()), statistics.epoch())) {
-        statisticsByTask.put(statistics.task(), statistics);
+    Map<TaskId, Entry> newestEntries = new HashMap<>(2 * tasks.size());
+    entries.forEach(
+        entry ->
+            newestEntries.merge(
+                entry.statistics().task(),
+                entry,
+                (first, second) ->
+                    first.statistics().epoch() > second.statistics().epoch() ? first : second));
+    for (TaskStatus task : tasks) {
+      Entry entry = newestEntries.get(task.task());
+      if (entry != null && entry.statistics().epoch() == task.epoch()) {
+        entriesByTask.put(task.task(), entry);
       }
     }
   }
 
-  /** Asks the workers of {@code job}, and waits only briefly for each. */
-  static CompletableFuture<JobStatistics> collectFromWorkers(NodeClient client, JobSnapshot job) {
-    List<NodeInfo> workers =
-        job.tasks().stream().flatMap(task -> Stream.ofNullable(task.worker())).distinct().toList();
-    return pollWorkers(client, job, workers, Routes.GET_LOCAL_STATISTICS);
+  /** Asks the workers of a small {@code job}, and waits only briefly for each. */
+  static CompletableFuture<JobStatistics> collectStatistics(NodeClient client, JobSnapshot job) {
+    return job.tasks().size() <= MAX_POLLED_TASK_COUNT
+            && listWorkers(job.tasks()).size() <= MAX_POLLED_WORKER_COUNT
+        ? pollWorkers(client, job, job.tasks())
+        : CompletableFuture.completedFuture(decodePushedStatistics(job));
   }
 
-  /**
-   * Gets the statistics of all sources and sinks, and of a bounded sample of the aggregate tasks.
-   */
-  static CompletableFuture<JobStatistics> collectSample(NodeClient client, JobSnapshot job) {
-    return pollWorkers(client, job, JobOverview.selectWorkers(job), Routes.GET_SAMPLED_STATISTICS);
+  /** Asks the workers of the sources, whatever the job's size, for values from after this call. */
+  static CompletableFuture<JobStatistics> pollSources(NodeClient client, JobSnapshot job) {
+    return pollWorkers(
+        client,
+        job,
+        job.tasks().stream().filter(task -> task.task().kind() == TaskKind.SOURCE).toList());
+  }
+
+  /** A task whose worker looks dead gets no statistics, as it would give none to a poll. */
+  static JobStatistics decodePushedStatistics(JobSnapshot job) {
+    int jobId = job.getTopology().id();
+    JobStatistics decoded =
+        new JobStatistics(
+            job.tasks(),
+            job.pushedStatistics().stream()
+                .flatMap(
+                    report ->
+                        StatisticsCodec.decodeTasks(report.encodedTasks()).stream()
+                            .filter(statistics -> statistics.jobId() == jobId)
+                            .map(statistics -> new Entry(statistics, report.ageMillis()))));
+    job.tasks().stream()
+        .filter(task -> task.state() == null)
+        .forEach(task -> decoded.entriesByTask.remove(task.task()));
+    return decoded;
   }
 
   private static CompletableFuture<JobStatistics> pollWorkers(
-      NodeClient client, JobSnapshot job, List<NodeInfo> workers, Route route) {
+      NodeClient client, JobSnapshot job, List<TaskStatus> tasks) {
     return client
-        .pollNodes(workers, route.createTarget(job.getTopology().id()), TaskStatistics[].class)
+        .pollNodes(
+            listWorkers(tasks),
+            Routes.GET_LOCAL_STATISTICS.createTarget(job.getTopology().id()),
+            TaskStatistics[].class)
         .thenApply(
-            replies ->
-                new JobStatistics(
-                    job.tasks(),
-                    replies.stream().flatMap(Arrays::stream).toList(),
-                    route.equals(Routes.GET_SAMPLED_STATISTICS)));
+            replies -> new JobStatistics(tasks, replies.stream().flatMap(Arrays::stream).toList()));
   }
 
-  /** Returns whether only some of the aggregate tasks were asked. */
-  boolean isSample() {
-    return isSample;
+  private static List<NodeInfo> listWorkers(List<TaskStatus> tasks) {
+    return tasks.stream().flatMap(task -> Stream.ofNullable(task.worker())).distinct().toList();
+  }
+
+  /** Returns how long ago the task's statistics arrived, which is 0 unless they were pushed. */
+  long getAgeMillis(TaskId task) {
+    Entry entry = entriesByTask.get(task);
+    return entry == null ? 0 : entry.ageMillis();
+  }
+
+  long computeMaxAgeMillis() {
+    return entriesByTask.values().stream().mapToLong(Entry::ageMillis).max().orElse(0);
   }
 
   Optional<TaskStatistics> findTask(TaskId task) {
-    return Optional.ofNullable(statisticsByTask.get(task));
+    return Optional.ofNullable(entriesByTask.get(task)).map(Entry::statistics);
   }
 
   Map<TaskMetric, Long> getValues(TaskId task) {
-    TaskStatistics statistics = statisticsByTask.get(task);
-    return statistics == null ? Map.of() : statistics.values();
+    Entry entry = entriesByTask.get(task);
+    return entry == null ? Map.of() : entry.statistics().values();
   }
 
   List<TaskStatistics> listSources() {
-    return statisticsByTask.values().stream()
+    return entriesByTask.values().stream()
+        .map(Entry::statistics)
         .filter(statistics -> statistics.task().kind() == TaskKind.SOURCE)
         .toList();
   }

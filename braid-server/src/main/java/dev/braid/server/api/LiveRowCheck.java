@@ -105,21 +105,24 @@ final class LiveRowCheck {
   Optional<Long> findOldestLiveRowMillis(JobTopology job, int sinkIndex) {
     int view = job.plan().sinks().get(sinkIndex).view();
     long startMillis = System.currentTimeMillis();
-    Optional<Long> oldestMillis =
+    Optional<JobStatistics> found =
         access
             .submitQuery(coordinator -> JobSnapshot.captureJob(coordinator, job.name()))
             .join()
-            .map(snapshot -> JobStatistics.collectFromWorkers(client, snapshot).join())
+            .map(snapshot -> JobStatistics.collectStatistics(client, snapshot).join());
+    Optional<Long> oldestMillis =
+        found
             .flatMap(
                 statistics ->
                     statistics.summarizeMetric(
                         task -> task.kind() == TaskKind.AGGREGATE && task.stage() == view,
                         TaskMetric.OLDEST_LIVE_ROW_MILLIS))
             .map(LongSummaryStatistics::getMin);
+    long measuredMillis = startMillis - found.map(JobStatistics::computeMaxAgeMillis).orElse(0L);
     oldestMillis.ifPresent(
         millis ->
             liveFromMillisByTopicId.put(
-                job.results().get(sinkIndex).topicId(), Math.min(millis, startMillis)));
+                job.results().get(sinkIndex).topicId(), Math.min(millis, measuredMillis)));
     return oldestMillis;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * number, and its refresh interval grows with the job, so the cost per second does not either.
  */
 final class OverviewCache {
-  /** What the coordinator and the sampled workers say of the job at one time. */
+  /** What the coordinator and the workers say of the job at one time. */
   record Observation(
       JobSnapshot job, JobStatistics statistics, JobReport report, ClusterReport cluster) {}
 

@@ -52,7 +52,8 @@ final class Routes {
   static final Route CANCEL_JOB =
       Route.ofCommand(DELETE, "/v1/jobs/{job}")
           .withParameters("force", "delete_state", INSTANCE, RESUME_COUNT);
-  static final Route LIST_TASKS = Route.ofQuery(GET, "/v1/jobs/{job}/tasks");
+  static final Route LIST_TASKS =
+      Route.ofQuery(GET, "/v1/jobs/{job}/tasks").withParameters("limit", "cursor");
   static final Route RESTART_TASK =
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
   static final Route BACK_UP_JOB =
@@ -72,8 +73,6 @@ final class Routes {
   /** In the internal routes, {@code {job}} is the job's id and {@code {task}} a packed task id. */
   static final Route GET_LOCAL_STATISTICS =
       Route.ofQuery(GET, "/internal/v1/jobs/{job}/statistics");
-
-  static final Route GET_SAMPLED_STATISTICS = Route.ofQuery(GET, "/internal/v1/jobs/{job}/sample");
 
   static final Route RESTART_LOCAL_TASK =
       Route.ofCommand(POST, "/internal/v1/jobs/{job}/tasks/{task}/restart")

@@ -2,7 +2,6 @@ package dev.braid.server.api;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.braid.core.coordinator.TaskStatus;
-import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -63,12 +62,11 @@ record SinkLag(
       if (task.task().kind() != TaskKind.AGGREGATE || task.task().stage() != view) {
         continue;
       }
-      Optional<TaskStatistics> owner = statistics.findTask(task.task());
-      if (owner.isEmpty() && statistics.isSample() && task.state() == TaskState.RUNNING) {
-        continue;
-      }
+      long measuredMillis = wallMillis - statistics.getAgeMillis(task.task());
       Optional<Long> lag =
-          owner.flatMap(reported -> measureOwnerLag(reported, sink, wallMillis, isUsable));
+          statistics
+              .findTask(task.task())
+              .flatMap(owner -> measureOwnerLag(owner, sink, measuredMillis, isUsable));
       if (lag.isEmpty()) {
         return null;
       }

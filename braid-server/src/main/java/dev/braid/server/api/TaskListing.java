@@ -8,13 +8,41 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reply of {@code GET /v1/jobs/{job}/tasks}. docs/http.md defines the fields. */
-record TaskListing(List<Entry> tasks) {
+record TaskListing(List<Entry> tasks, @Nullable String nextCursor) {
+  /** {@code cursor} is the name of the first task, and so stays valid when the job gains tasks. */
+  record Page(@Nullable String cursor, int limit) {
+    static Page ofRequest(Request request) {
+      String limit = request.findParameter("limit");
+      return new Page(
+          request.findParameter("cursor"),
+          limit == null
+              ? Integer.MAX_VALUE
+              : (int) Request.parseLong("limit", limit, 1, Integer.MAX_VALUE));
+    }
+
+    int findStartIndex(JobSnapshot job) {
+      return cursor == null
+          ? 0
+          : IntStream.range(0, job.tasks().size())
+              .filter(index -> getTaskName(job, index).equals(cursor))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      HttpException.ofBadRequest(
+                          "cursor '%s' names no task of job %s"
+                              .formatted(cursor, job.getTopology().name())));
+    }
+  }
+
   record Entry(
       String id,
       String kind,
@@ -34,11 +62,19 @@ record TaskListing(List<Entry> tasks) {
       @Nullable String cause,
       Map<String, Long> metrics) {}
 
-  static TaskListing describeTasks(JobSnapshot snapshot, JobStatistics statistics) {
+  static TaskListing describeTasks(JobSnapshot snapshot, JobStatistics statistics, Page page) {
+    List<TaskStatus> tasks = snapshot.tasks();
+    int startIndex = page.findStartIndex(snapshot);
+    int endIndex = startIndex + Math.min(page.limit(), tasks.size() - startIndex);
     return new TaskListing(
-        snapshot.tasks().stream()
+        tasks.subList(startIndex, endIndex).stream()
             .map(task -> describeTask(snapshot.getTopology(), task, statistics))
-            .toList());
+            .toList(),
+        endIndex == tasks.size() ? null : getTaskName(snapshot, endIndex));
+  }
+
+  private static String getTaskName(JobSnapshot job, int index) {
+    return job.getTopology().getTaskName(job.tasks().get(index).task());
   }
 
   private static Entry describeTask(JobTopology job, TaskStatus status, JobStatistics statistics) {

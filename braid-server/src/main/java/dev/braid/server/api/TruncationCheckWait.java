@@ -48,7 +48,7 @@ final class TruncationCheckWait {
                     () -> HttpException.ofConflict("job '" + job.name() + "' was deleted")))
         .thenCompose(
             snapshot ->
-                JobStatistics.collectFromWorkers(client, snapshot)
+                JobStatistics.pollSources(client, snapshot)
                     .thenCompose(statistics -> continueWait(snapshot.status(), statistics)));
   }
 

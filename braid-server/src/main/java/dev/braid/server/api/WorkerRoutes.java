@@ -1,20 +1,17 @@
 package dev.braid.server.api;
 
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** A worker's routes: it reads rows, serves the coordinators' requests, and forwards the rest. */
 public final class WorkerRoutes {
@@ -37,10 +34,7 @@ public final class WorkerRoutes {
     new RowRoutes(tasks, clusterState, new JobDirectory(client, clusterState), isCutOff)
         .addRoutes(router);
     Forwarder.addCoordinatorRoutes(router, client, () -> clusterState.get().listCoordinatorNodes());
-    router.addRoute(
-        Routes.GET_LOCAL_STATISTICS, request -> getStatistics(request, UnaryOperator.identity()));
-    router.addRoute(
-        Routes.GET_SAMPLED_STATISTICS, request -> getStatistics(request, JobOverview::selectTasks));
+    router.addRoute(Routes.GET_LOCAL_STATISTICS, this::getStatistics);
     router.addRoute(Routes.RESTART_LOCAL_TASK, this::restartTask);
     router.addRoute(Routes.BACK_UP_LOCAL_TASKS, this::pollBackups);
   }
@@ -51,15 +45,12 @@ public final class WorkerRoutes {
         .thenApply(complete -> Response.ofJson(complete.stream().map(TaskId::pack).toList()));
   }
 
-  private CompletableFuture<Response> getStatistics(
-      Request request, UnaryOperator<List<TaskStatistics>> selector) {
+  private CompletableFuture<Response> getStatistics(Request request) {
     int jobId = request.getIntSegment(Routes.JOB);
     return tasks
         .collectStatistics()
         .thenApplyAsync(
-            all ->
-                Response.ofJson(
-                    selector.apply(all.stream().filter(task -> task.jobId() == jobId).toList())),
+            all -> Response.ofJson(all.stream().filter(task -> task.jobId() == jobId).toList()),
             executor);
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.server.node;
 
 import dev.braid.base.bytes.FormatException;
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.CoordinatorSettings;
@@ -46,6 +47,8 @@ public final class CoordinatorNode {
   private final EventLoop loop;
   private final Transport transport;
   private final Coordinator coordinator;
+  private final CoordinatorRounds networkRounds = new CoordinatorRounds();
+  private final CoordinatorRounds controlRounds = new CoordinatorRounds();
 
   /** Copies of the coordinator's fields after its last step, for other threads. */
   private volatile ClusterState clusterState = ClusterState.EMPTY;
@@ -104,6 +107,11 @@ public final class CoordinatorNode {
             runtime.options.kafka(), runtime.startPool("input-inspection", 1), loop);
     loop.execute(() -> coordinator.setInputInspector(inspector));
     loop.setStateMachine(this::stepCoordinator);
+    runtime.networkLoop.setStateMachine(
+        () -> {
+          networkRounds.waitForNextRound(clusterState);
+          return Clock.NEVER;
+        });
     MessageSigner signer = runtime.createSigner();
     runtime.nodeAcceptor.setInitializer(
         channel -> channel.pipeline().addFirst(new ExitReportDecoder(signer, this::offerMessage)));
@@ -198,6 +206,7 @@ public final class CoordinatorNode {
     if (coordinator.isReady()) {
       hasBeenReady = true;
     }
+    controlRounds.waitForNextRound(clusterState);
     return deadlineNanos;
   }
 

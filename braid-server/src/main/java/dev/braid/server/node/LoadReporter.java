@@ -1,6 +1,8 @@
 package dev.braid.server.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.braid.core.control.EncodedStatistics;
+import dev.braid.core.control.StatisticsCodec;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -18,9 +20,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
-/** Measures a worker's load every few seconds, for the coordinators and for its own metrics. */
+/**
+ * Measures a worker's load and its tasks' statistics every few seconds, for the coordinators and
+ * for its own metrics.
+ */
 final class LoadReporter implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final long TIMEOUT_SECONDS = 10;
@@ -28,13 +33,17 @@ final class LoadReporter implements AutoCloseable {
   private record LoopSample(long cpuNanos, long waitNanos, List<TaskStatistics> tasks) {}
 
   private final TaskLoops loops;
-  private final Consumer<LoadMeasurement> onMeasurement;
+  private final BiConsumer<LoadMeasurement, EncodedStatistics> onMeasurement;
   private final SpeedProbe speedProbe = new SpeedProbe();
   private final LoadEstimator estimator;
   private final PeriodicThread thread;
   private volatile LoadMeasurement lastMeasurement = LoadMeasurement.ofTasks(0, 1, List.of());
 
-  LoadReporter(String nodeId, TaskLoops loops, Consumer<LoadMeasurement> onMeasurement) {
+  /** {@code onMeasurement} also takes the encoded statistics. */
+  LoadReporter(
+      String nodeId,
+      TaskLoops loops,
+      BiConsumer<LoadMeasurement, EncodedStatistics> onMeasurement) {
     this.loops = loops;
     this.onMeasurement = onMeasurement;
     estimator = new LoadEstimator(loops.getLoopCount(), readCounters(List.of()));
@@ -71,7 +80,10 @@ final class LoadReporter implements AutoCloseable {
               readCounters(samples),
               speedProbe.measureSpeed(),
               Runtime.getRuntime().availableProcessors());
-      onMeasurement.accept(lastMeasurement);
+      onMeasurement.accept(
+          lastMeasurement,
+          StatisticsCodec.encodeTasks(
+              samples.stream().flatMap(sample -> sample.tasks().stream()).toList()));
     }
   }
 

@@ -156,7 +156,12 @@ public final class WorkerNode {
             new LoadReporter(
                 runtime.info.id(),
                 taskLoops,
-                load -> heartbeatLoop.execute(() -> agent.reportLoad(load))));
+                (load, statistics) ->
+                    heartbeatLoop.execute(
+                        () -> {
+                          agent.reportLoad(load);
+                          agent.reportStatistics(statistics);
+                        })));
     offsetCommitter =
         resources.addResource(
             new OffsetCommitter(

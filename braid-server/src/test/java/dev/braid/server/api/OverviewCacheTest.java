@@ -1,10 +1,13 @@
 package dev.braid.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.StatisticsCodec;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.coordinator.PushedStatistics;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.HotKeyPolicy;
@@ -47,6 +50,7 @@ class OverviewCacheTest {
   private final OverviewCache cache = new OverviewCache(new TestClock(), this::observeJob);
   private long elapsedMillis;
   private long position;
+  private long reportAgeMillis;
   private int observationCount;
 
   OverviewCacheTest() throws JobFileException {
@@ -69,19 +73,60 @@ class OverviewCacheTest {
     }
 
     assertThat(observationCount).isEqualTo(4);
-    assertThat(JobOverview.selectWorkers(createSnapshot()))
-        .hasSize(SOURCE_WORKER_COUNT + JobOverview.MAX_SAMPLED_WORKER_COUNT);
   }
 
   @Test
-  void workerWithAllTasksReportsItsSourcesAndFewOthers() {
-    List<TaskStatistics> tasks =
-        topology.listTasks().stream()
-            .map(task -> new TaskStatistics(1, task, 1, Map.of(), List.of(), List.of()))
-            .toList();
+  void pushedStatisticsCoverEveryOwnerAndTheirAgeIsNoStaleness() {
+    reportAgeMillis = 2_500;
 
-    assertThat(JobOverview.selectTasks(tasks))
-        .hasSize(topology.countSources() + JobOverview.MAX_SAMPLED_TASK_COUNT);
+    JsonNode overview = readOverview();
+
+    assertThat(overview.get("sampled_aggregate_count").asInt()).isEqualTo(38_400);
+    assertThat(overview.at("/job/statistics_age_ms").asLong()).isEqualTo(2_500);
+    assertThat(overview.at("/job/complete_through").asText())
+        .isEqualTo(Labels.formatTime(START_MILLIS - 2_500));
+    assertThat(overview.at("/history/0/worst_staleness_ms")).hasToString("0");
+  }
+
+  @Test
+  void throughputFollowsTheTimesOfTheReports() {
+    takeNextSample();
+    position = 30;
+    reportAgeMillis = 2_000;
+    JsonNode afterNewReport = takeNextSample();
+    reportAgeMillis = 7_000;
+    JsonNode afterSameReport = takeNextSample();
+
+    assertThat(afterNewReport.get("records_per_second").asLong()).isEqualTo(10_000);
+    assertThat(afterSameReport.get("records_per_second").asLong()).isEqualTo(10_000);
+  }
+
+  @Test
+  void totalIsUnknownWhileAnOwnersWorkerLooksDead() {
+    downTasks.add(AGGREGATE);
+
+    assertThat(readOverview().at("/job/complete_through").isNull()).isTrue();
+  }
+
+  @Test
+  void pagesListEachTaskOnceAndRefuseAnUnknownCursor() {
+    JobSnapshot job = createSnapshot();
+    JobStatistics statistics = JobStatistics.decodePushedStatistics(job);
+    List<String> taskNames = new ArrayList<>();
+    String cursor = null;
+    do {
+      TaskListing page =
+          TaskListing.describeTasks(job, statistics, new TaskListing.Page(cursor, 20_000));
+      assertThat(page.tasks()).hasSize(20_000).allMatch(task -> task.metrics().size() == 2);
+      page.tasks().forEach(task -> taskNames.add(task.id()));
+      cursor = page.nextCursor();
+    } while (cursor != null);
+
+    assertThat(taskNames)
+        .isEqualTo(topology.listTasks().stream().map(topology::getTaskName).toList());
+    assertThatThrownBy(
+            () -> TaskListing.describeTasks(job, statistics, new TaskListing.Page("source-x", 1)))
+        .hasMessage("cursor 'source-x' names no task of job large");
   }
 
   @Test
@@ -146,26 +191,25 @@ class OverviewCacheTest {
   private CompletableFuture<Observation> observeJob() {
     observationCount++;
     JobSnapshot job = createSnapshot();
-    Set<NodeInfo> workers = Set.copyOf(JobOverview.selectWorkers(job));
-    Map<TaskMetric, Long> values =
-        Map.of(
-            TaskMetric.POSITION,
-            position,
-            TaskMetric.COMPLETE_THROUGH_MILLIS,
-            START_MILLIS + elapsedMillis);
-    JobStatistics statistics =
-        new JobStatistics(
-            job.tasks(),
-            job.tasks().stream()
-                .filter(task -> task.state() != null && workers.contains(task.worker()))
-                .map(task -> new TaskStatistics(1, task.task(), 1, values, List.of(), List.of()))
-                .toList());
+    JobStatistics statistics = JobStatistics.decodePushedStatistics(job);
     return CompletableFuture.completedFuture(
         new Observation(
             job,
             statistics,
             JobReport.describeJob(job, statistics, List.of(), Delivery.UNKNOWN),
             new ClusterReport(List.of(), List.of(), true)));
+  }
+
+  private List<TaskStatistics> createStatistics() {
+    Map<TaskMetric, Long> values =
+        Map.of(
+            TaskMetric.POSITION,
+            position,
+            TaskMetric.COMPLETE_THROUGH_MILLIS,
+            START_MILLIS + elapsedMillis - reportAgeMillis);
+    return topology.listTasks().stream()
+        .map(task -> new TaskStatistics(1, task, 1, values, List.of(), List.of()))
+        .toList();
   }
 
   private JobSnapshot createSnapshot() {
@@ -194,7 +238,10 @@ class OverviewCacheTest {
         tasks,
         List.of(),
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        List.of(
+            new PushedStatistics(
+                StatisticsCodec.encodeTasks(createStatistics()), reportAgeMillis)));
   }
 
   private final class TestClock implements Clock {
