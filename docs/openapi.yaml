@@ -208,6 +208,14 @@ paths:
                 parameters: { type: object, additionalProperties: { type: string } }
                 parallelism: { type: [integer, "null"], minimum: 1, maximum: 100000, description: Aggregate tasks for each view. }
                 from: { type: [string, "null"], description: A cancelled job from whose state the new one starts. }
+                from_copy: { type: [string, "null"], description: "The `description` of a job in another store. The client then uploads each task's base." }
+                import:
+                  type: [object, "null"]
+                  description: The job starts at `offsets`, once the client has uploaded the bases of the owners of `views`.
+                  required: [views, offsets]
+                  properties:
+                    views: { type: array, items: { type: string } }
+                    offsets: { type: object, additionalProperties: { type: object, additionalProperties: { type: integer } } }
                 accept_loss: { type: [boolean, "null"], description: "With `from`, starts even if the job would have `origin.losses`." }
                 resume_from: { type: [string, "null"], description: "With `from` and another input topic: `PARTITION=OFFSET,...`, `earliest` or `latest`." }
       responses:
@@ -367,6 +375,100 @@ paths:
                   pending_task_count: { type: integer }
                   failed_task_count: { type: integer }
                   pending_tasks: { type: array, items: { type: string } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/definition:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    get:
+      operationId: getDefinition
+      summary: Get the SQL of a job
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+      responses:
+        "200":
+          description: The file of the last submission, update or resumption.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, instance, sql, parameters, description]
+                properties:
+                  name: { type: string }
+                  instance: { type: string }
+                  sql: { type: [string, "null"], description: Null if only an earlier release has stored the job. }
+                  parameters: { type: object, additionalProperties: { type: string } }
+                  description: { type: string, description: "The compiled job, which only Braid reads." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/tasks/{task}/objects/{object}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - { name: task, in: path, required: true, schema: { type: string }, example: aggregate-sellers-0 }
+      - { name: object, in: path, required: true, description: "The name of a checkpoint or a segment, or for GET also `manifest`.", schema: { type: string } }
+      - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+    get:
+      operationId: getBackupObject
+      summary: Read an object of a task's backup
+      security: [{}, { adminToken: [] }]
+      responses:
+        "200":
+          description: The object, in the format of docs/storage.md.
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putBaseObject
+      summary: Upload an object of a task's base checkpoint
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: base, in: query, description: "Whether this is the checkpoint object, which completes the task's upload.", schema: { type: boolean, default: false } }
+      requestBody:
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: The object is stored. The request may be repeated.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [task, object]
+                properties:
+                  task: { type: string }
+                  object: { type: string }
+        "409": { $ref: "#/components/responses/Error", description: The task waits for no upload. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/input-retention:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    post:
+      operationId: findInputRetention
+      summary: Find out how long Kafka keeps a job's input from some offsets on
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [offsets]
+              properties:
+                offsets: { type: array, items: { type: integer }, description: One offset for each source task's index. }
+      responses:
+        "200":
+          description: What the topics' present settings imply.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [retained_until, is_deleted, has_size_limit]
+                properties:
+                  retained_until: { type: [string, "null"], description: "Null without a time limit, or if `is_deleted`." }
+                  is_deleted: { type: boolean }
+                  has_size_limit: { type: boolean, description: Whether `retention.bytes` may delete the records earlier. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/jobs/{job}/repair:
@@ -708,10 +810,11 @@ components:
         accepted_gaps: { type: array, items: { $ref: "#/components/schemas/Gap" }, description: Oldest first. }
         origin:
           type: [object, "null"]
-          description: Null unless the job was submitted with `from`.
-          required: [job, state, loss_count, losses]
+          description: Null unless the job was submitted with `from`, `from_copy` or `import`.
+          required: [kind, state, loss_count, losses]
           properties:
-            job: { type: string }
+            kind: { type: string, enum: [job, copy, import] }
+            job: { type: string, description: Absent for an import. }
             state: { type: string, enum: [copying, refused, started] }
             loss_count: { type: integer }
             losses:

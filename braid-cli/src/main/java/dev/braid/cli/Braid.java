@@ -9,6 +9,7 @@ import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.RepairCommand;
 import dev.braid.cli.job.RestartCommand;
+import dev.braid.cli.job.SqlCommand;
 import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
@@ -54,6 +55,7 @@ public final class Braid {
           CaCertificateCommand.class,
           SubmitCommand.class,
           StatusCommand.class,
+          SqlCommand.class,
           GetCommand.class,
           ExportCommand.class,
           TasksCommand.class,

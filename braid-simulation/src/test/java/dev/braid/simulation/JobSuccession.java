@@ -16,6 +16,7 @@ import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.transfer.JobDescription;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.kafka.SimulatedKafka;
@@ -38,9 +39,17 @@ final class JobSuccession {
    * Prepares the submission. {@code resumeOffsets} is empty unless the input topic was recreated.
    */
   JobSuccession(ScriptedJob original, boolean acceptsLoss, List<Long> resumeOffsets) {
+    this(original, acceptsLoss, resumeOffsets, null);
+  }
+
+  /** With {@code copy}, the caller uploads the bases after {@link #submitJob}. */
+  JobSuccession(
+      ScriptedJob original, boolean acceptsLoss, List<Long> resumeOffsets, JobDescription copy) {
     JobTopology stored =
-        requireNonNull(getState(original).findJob(original.simulation.getTopology().id()))
-            .getTopology();
+        copy != null
+            ? copy.topology()
+            : requireNonNull(getState(original).findJob(original.simulation.getTopology().id()))
+                .getTopology();
     String name = "successor-" + (getState(original).getHeader().lastJobId() + 1);
     simulation = original.simulation.createSuccessor(name);
     successor = new ScriptedJob(original, simulation);
@@ -56,7 +65,9 @@ final class JobSuccession {
                 kafka.getInputLogs().stream().map(InputLog::getStartOffset).toList()),
             simulation.createSubmission(stored.plan()).results(),
             acceptsLoss,
-            resumeOffsets);
+            resumeOffsets,
+            copy == null ? null : copy.findings(),
+            /* file= */ null);
   }
 
   /** Cancels {@code original}, and returns its successor, which must start without any loss. */
@@ -174,14 +185,14 @@ final class JobSuccession {
     }
   }
 
-  private static ClusterState getState(ScriptedJob job) {
+  static ClusterState getState(ScriptedJob job) {
     return job.simulation.getCluster().listCoordinators().stream()
         .map(CoordinatorProcess::getClusterState)
         .max(Comparator.comparingLong(ClusterState::getVersion))
         .orElseThrow();
   }
 
-  private static CoordinatorProcess findCoordinator(ScriptedJob job) {
+  static CoordinatorProcess findCoordinator(ScriptedJob job) {
     return job.simulation.getCluster().listCoordinators().stream()
         .filter(CoordinatorProcess::isReady)
         .findFirst()

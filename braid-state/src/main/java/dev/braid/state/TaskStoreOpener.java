@@ -1,6 +1,7 @@
 package dev.braid.state;
 
 import dev.braid.state.store.DiskCache;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the stores of the tasks on one event loop. */
 public interface TaskStoreOpener {
@@ -15,13 +16,16 @@ public interface TaskStoreOpener {
 
   /**
    * Starts to copy the state of {@code original}, whose job is stopped, to the store of {@code
-   * specification}.
+   * specification}. Without {@code original}, the base is empty.
    */
   TaskStateCopy openCopy(
       StoreSpecification specification,
-      StoreSpecification original,
+      @Nullable StoreSpecification original,
       TaskStateCopy.MetadataConverter converter,
       Runnable requestStep);
+
+  /** Waits until a client has uploaded the store's base as its backup, and copies that. */
+  TaskStateCopy openUploadedCopy(StoreSpecification specification, Runnable requestStep);
 
   /** Returns the worker's disk cache, which also holds the temporary files of tasks. */
   DiskCache getDiskCache();

@@ -20,9 +20,34 @@ import org.jspecify.annotations.Nullable;
  * @param isIdempotent whether the request may be sent again when its response is lost
  */
 record ApiRequest(
-    String method, String target, @Nullable String body, boolean isIdempotent, Duration timeout) {
+    String method,
+    String target,
+    byte @Nullable [] body,
+    String contentType,
+    boolean isIdempotent,
+    Duration timeout) {
 
-  record Response(int statusCode, String body) {}
+  record Response(int statusCode, byte[] content) {
+    Response(int statusCode, String body) {
+      this(statusCode, body.getBytes(StandardCharsets.UTF_8));
+    }
+
+    String body() {
+      return new String(content, StandardCharsets.UTF_8);
+    }
+  }
+
+  /** Creates a request whose body, if it has one, is JSON. */
+  ApiRequest(
+      String method, String target, @Nullable String json, boolean isIdempotent, Duration timeout) {
+    this(
+        method,
+        target,
+        json == null ? null : json.getBytes(StandardCharsets.UTF_8),
+        "application/json",
+        isIdempotent,
+        timeout);
+  }
 
   static ApiRequest ofGet(String target, Duration timeout) {
     return new ApiRequest("GET", target, null, true, timeout);
@@ -31,7 +56,8 @@ record ApiRequest(
   /** Shortens the timeout to {@code limit}, but not below a second. */
   ApiRequest limitTimeout(Duration limit) {
     long millis = Math.min(timeout.toMillis(), Math.max(1000, limit.toMillis() + 1));
-    return new ApiRequest(method, target, body, isIdempotent, Duration.ofMillis(millis));
+    return new ApiRequest(
+        method, target, body, contentType, isIdempotent, Duration.ofMillis(millis));
   }
 
   Response sendTo(URI node, Credentials credentials) throws IOException {
@@ -49,13 +75,12 @@ record ApiRequest(
     connection.setReadTimeout(timeoutMillis);
     connection.setInstanceFollowRedirects(false);
     if (body != null) {
-      byte[] bodyBytes = body.getBytes(StandardCharsets.UTF_8);
-      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setRequestProperty("Content-Type", contentType);
       // Streaming also keeps HttpURLConnection from repeating a POST by itself.
-      connection.setFixedLengthStreamingMode(bodyBytes.length);
+      connection.setFixedLengthStreamingMode(body.length);
       connection.setDoOutput(true);
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(bodyBytes);
+        output.write(body);
       }
     }
     int statusCode = connection.getResponseCode();
@@ -66,7 +91,7 @@ record ApiRequest(
       if (input != null && responseBytes.length < connection.getContentLengthLong()) {
         throw new EOFException("the response ended after " + responseBytes.length + " bytes");
       }
-      return new Response(statusCode, new String(responseBytes, StandardCharsets.UTF_8));
+      return new Response(statusCode, responseBytes);
     }
   }
 }

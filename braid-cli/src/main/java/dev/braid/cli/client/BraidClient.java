@@ -144,7 +144,10 @@ public final class BraidClient {
             "its state is %s, and %s of %s tasks run"
                 .formatted(state, status.path("running_task_count"), status.path("task_count"));
         if (status.at("/origin/state").asText().equals("copying")) {
-          progress = "its tasks copy the state of job " + status.at("/origin/job").asText();
+          progress =
+              status.at("/origin/kind").asText("job").equals("job")
+                  ? "its tasks copy the state of job " + status.at("/origin/job").asText()
+                  : "its tasks wait for their uploaded state, and verify it";
         }
         if (!status.path("problems").isEmpty()) {
           progress += ". " + status.at("/problems/0/message").asText();
@@ -299,6 +302,43 @@ public final class BraidClient {
     return transport.sendRequest(new ApiRequest("POST", target, "", true, REQUEST_TIMEOUT));
   }
 
+  /** Returns the job's SQL, its parameters and its description. */
+  public JsonNode getDefinition(String job, @Nullable String instance) {
+    return getJson(formatJobPath(job) + "/definition" + formatQuery(Optional.ofNullable(instance)));
+  }
+
+  /** Returns how long Kafka keeps the job's input from {@code offsets} on. */
+  public JsonNode findInputRetention(String job, String instance, List<Long> offsets) {
+    String target = formatJobPath(job) + "/input-retention" + formatQuery(Optional.of(instance));
+    String body = Json.MAPPER.valueToTree(Map.of("offsets", offsets)).toString();
+    return transport.sendRequest(new ApiRequest("POST", target, body, true, CHANGE_TIMEOUT));
+  }
+
+  /** Returns an object of a task's backup, or nothing if it does not exist. */
+  public Optional<byte[]> getBackupObject(String job, String instance, String task, String object) {
+    try {
+      return Optional.of(
+          transport.fetchBytes(
+              ApiRequest.ofGet(
+                  formatObjectPath(job, task, object) + formatQuery(Optional.of(instance)),
+                  CHANGE_TIMEOUT)));
+    } catch (ApiException e) {
+      if (e.getStatusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** Stores an object of a task's base checkpoint. The one that {@code isBase} comes last. */
+  public void putBaseObject(
+      String job, String instance, String task, String object, boolean isBase, byte[] content) {
+    String target =
+        formatObjectPath(job, task, object) + formatQuery(Optional.of(instance), "base=" + isBase);
+    transport.sendRequest(
+        new ApiRequest("PUT", target, content, "application/octet-stream", true, CHANGE_TIMEOUT));
+  }
+
   public KeyPath getPath(String job, String view, String key) {
     JsonNode path = getJson(formatViewPath(job, view) + "/paths/" + encodeSegment(key));
     return Json.MAPPER.convertValue(path, KeyPath.class);
@@ -399,6 +439,14 @@ public final class BraidClient {
 
   private static String formatJobPath(String job) {
     return "/v1/jobs/" + encodeSegment(job);
+  }
+
+  private static String formatObjectPath(String job, String task, String object) {
+    return formatJobPath(job)
+        + "/tasks/"
+        + encodeSegment(task)
+        + "/objects/"
+        + encodeSegment(object);
   }
 
   private static String formatViewPath(String job, String view) {

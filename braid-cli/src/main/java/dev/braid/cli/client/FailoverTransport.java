@@ -12,6 +12,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,24 @@ final class FailoverTransport {
 
   /** Like {@link #sendRequest(ApiRequest)}, but no attempt lasts beyond {@code callerDeadline}. */
   JsonNode sendRequest(ApiRequest request, @Nullable Deadline callerDeadline) {
+    return sendRequest(request, callerDeadline, FailoverTransport::parseResponse);
+  }
+
+  /** Like {@link #sendRequest(ApiRequest)}, for a response that is not JSON. */
+  byte[] fetchBytes(ApiRequest request) {
+    return sendRequest(
+        request,
+        null,
+        (node, response) -> {
+          if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+            throw toException(node, response);
+          }
+          return response.content();
+        });
+  }
+
+  private <T> T sendRequest(
+      ApiRequest request, @Nullable Deadline callerDeadline, BiFunction<URI, Response, T> parser) {
     Deadline deadline = new Deadline(RETRY_TIMEOUT);
     while (true) {
       ApiException transientFailure = null;
@@ -75,7 +94,7 @@ final class FailoverTransport {
           Response response = sendToNode(node, request.limitTimeout(remainingTime));
           if (response.statusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
             preferredIndex = index;
-            return parseResponse(node, response);
+            return parser.apply(node, response);
           }
           transientFailure = toException(node, response);
           if (!request.isIdempotent() && mayTakeEffect(response)) {

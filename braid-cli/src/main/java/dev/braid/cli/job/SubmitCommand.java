@@ -1,13 +1,20 @@
 package dev.braid.cli.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cli.CommandException;
 import dev.braid.cli.Progress;
+import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.TerminalText;
+import dev.braid.cli.transfer.JobImport;
+import dev.braid.cli.transfer.JobObjects;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +28,7 @@ public final class SubmitCommand implements Runnable {
   @Spec private CommandSpec spec;
   @Mixin private JobFileOptions jobFile;
   @Mixin private OriginOptions originOptions;
+  @Mixin private ImportOptions importOptions;
   @Mixin private ClientOptions clientOptions;
   @Mixin private OutputOptions outputOptions;
 
@@ -47,7 +55,8 @@ public final class SubmitCommand implements Runnable {
 
   @Override
   public void run() {
-    Map<String, Object> originFields = originOptions.toRequestFields(isUpdate);
+    Map<String, Object> originFields = new TreeMap<>(originOptions.toRequestFields(isUpdate));
+    originFields.putAll(importOptions.toRequestFields(isUpdate || !originFields.isEmpty()));
     Map<String, String> defaultParameters =
         clientOptions
             .findLocalManifest()
@@ -68,6 +77,20 @@ public final class SubmitCommand implements Runnable {
     }
     spec.commandLine().getErr().flush();
     Progress progress = new Progress(spec.commandLine().getErr());
+    Map<String, Long> importedRowCounts = new LinkedHashMap<>();
+    if (originOptions.hasCopy()) {
+      uploadState(
+          client,
+          stored,
+          objects -> originOptions.uploadCopy(objects, progress, spec.commandLine().getErr()));
+    } else if (importOptions.isImport()) {
+      uploadState(
+          client,
+          stored,
+          objects ->
+              importedRowCounts.putAll(
+                  JobImport.importFiles(objects, importOptions.parseImports(), progress)));
+    }
     JsonNode status =
         client.waitUntilRunning(
             jobName,
@@ -78,9 +101,36 @@ public final class SubmitCommand implements Runnable {
     outputOptions.printResult(
         status,
         output -> {
+          importedRowCounts.forEach(
+              (view, rowCount) ->
+                  output.println(
+                      "View "
+                          + TerminalText.escapeControls(view)
+                          + " starts with "
+                          + rowCount
+                          + " imported rows."));
           output.println("Job " + jobName + " runs with " + status.path("task_count") + " tasks.");
           StatusCommand.printOrigin(status.path("origin"), output);
         });
+  }
+
+  /** Deletes the {@code stored} job if its upload fails, because it could never start. */
+  private static void uploadState(
+      BraidClient client, JsonNode stored, Consumer<JobObjects> upload) {
+    String jobName = stored.path("name").asText();
+    try {
+      upload.accept(JobObjects.openJob(client, jobName, stored.path("instance").asText()));
+    } catch (RuntimeException failure) {
+      try {
+        client.cancelJob(jobName, stored, /* deleteState= */ true, /* isForced= */ false, null);
+      } catch (ApiException e) {
+        throw new CommandException(
+            "%s%nRun `braid cancel %s --delete-state` before the next attempt (%s)"
+                .formatted(failure.getMessage(), jobName, e.getMessage()),
+            failure);
+      }
+      throw failure;
+    }
   }
 
   private String getBaseName() {

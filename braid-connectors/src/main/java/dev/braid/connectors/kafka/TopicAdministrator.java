@@ -203,6 +203,34 @@ public final class TopicAdministrator {
         newResultTopicIds);
   }
 
+  /**
+   * Returns how long Kafka keeps the records from {@code offsets} on, which are by source index.
+   */
+  public InputRetention findInputRetention(JobTopology job, List<Long> offsets)
+      throws TopicException {
+    SourcePlan source = job.plan().source();
+    SourceLayout layout = job.input().createLayout();
+    return queryInputTopics(
+            source,
+            (session, name) -> {
+              TopicDescription topic = findInputTopic(session, source, name);
+              int topicIndex = source.listTopics().indexOf(name);
+              List<Long> topicOffsets =
+                  IntStream.range(0, topic.partitions().size())
+                      .map(
+                          partition ->
+                              layout.findSource(new SourceLayout.Location(topicIndex, partition)))
+                      .mapToObj(
+                          index -> index < 0 || index >= offsets.size() ? 0L : offsets.get(index))
+                      .toList();
+              return InputRetention.findRetention(
+                  session, topic, topicOffsets, System.currentTimeMillis());
+            })
+        .stream()
+        .reduce(InputRetention::mergeRetention)
+        .orElseThrow();
+  }
+
   /** Returns whether the input partition has all records up to {@code position}. */
   public boolean hasInputPosition(JobTopology job, int partition, LogPosition position)
       throws TopicException {

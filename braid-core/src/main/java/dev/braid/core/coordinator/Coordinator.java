@@ -503,6 +503,11 @@ public final class Coordinator {
     }
   }
 
+  /** Completes once {@link #getClusterState} has every change that was stored before the call. */
+  public void refreshState(Callback<Boolean> callback) {
+    addOperation(new RefreshOperation(), callback);
+  }
+
   public @Nullable JobStatus findJob(String jobName) {
     JobState job = getClusterState().findJob(jobName);
     return job == null ? null : statusView.describeJob(getClusterState(), job);

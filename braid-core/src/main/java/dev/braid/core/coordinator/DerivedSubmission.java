@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobFile;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The submission of a job that starts from the state of {@code original}.
@@ -27,6 +29,8 @@ import java.util.stream.IntStream;
  * @param plan the result of {@link #matchPlan}
  * @param input the result of {@link #arrangeInput}
  * @param resumeOffsets see {@link JobOrigin#resumeOffsets}
+ * @param copiedFindings null if {@code original} is a job of this cluster. Otherwise a client
+ *     uploads its copy, and these are what its tasks had found.
  */
 public record DerivedSubmission(
     String name,
@@ -35,7 +39,9 @@ public record DerivedSubmission(
     InputTopic input,
     List<ResultTopic> results,
     boolean acceptsLoss,
-    List<Long> resumeOffsets) {
+    List<Long> resumeOffsets,
+    @Nullable List<JobOrigin.Finding> copiedFindings,
+    @Nullable JobFile file) {
 
   public DerivedSubmission {
     JobSubmission.checkName(name);
@@ -156,6 +162,9 @@ public record DerivedSubmission(
 
   /** Returns the new job. It inherits all that determines routing (R1) and the layout of rows. */
   JobTopology createTopology(ClusterState state, int id, String uniqueName) {
+    if (copiedFindings != null) {
+      return deriveTopology(original, copiedFindings, id, uniqueName);
+    }
     JobState stored = state.findJob(original.id());
     if (stored == null || stored.getDefinition().phase() == JobDefinition.Phase.DELETING) {
       throw createConflict("the state of job '%s' has been deleted".formatted(original.name()));
@@ -166,8 +175,16 @@ public record DerivedSubmission(
       throw createConflict(
           "job '%s' has changed since the request; try again".formatted(original.name()));
     }
-    JobTopology job =
-        adoptPlan(stored.getTopology(), plan, results).withPartitionsOf(input.createLayout());
+    return deriveTopology(
+        stored.getTopology(),
+        stored.listInputLosses().stream().map(JobOrigin.Finding::of).toList(),
+        id,
+        uniqueName);
+  }
+
+  private JobTopology deriveTopology(
+      JobTopology stored, List<JobOrigin.Finding> findings, int id, String uniqueName) {
+    JobTopology job = adoptPlan(stored, plan, results).withPartitionsOf(input.createLayout());
     return new JobTopology(
         id,
         name,
@@ -186,9 +203,12 @@ public record DerivedSubmission(
             original.results().stream().map(JobOrigin.SinkLayout::of).toList(),
             acceptsLoss,
             resumeOffsets,
-            stored.listInputLosses().stream().map(JobOrigin.Finding::of).toList(),
+            findings,
             JobOrigin.State.COPYING,
-            List.of()));
+            List.of(),
+            copiedFindings == null ? JobOrigin.Kind.JOB : JobOrigin.Kind.COPY,
+            List.of()),
+        file);
   }
 
   private static Repairs removeSinkRepairs(Repairs repairs) {

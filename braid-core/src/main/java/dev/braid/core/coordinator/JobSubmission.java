@@ -2,12 +2,15 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobFile;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a {@link JobTopology} that the submitter chooses. */
 public record JobSubmission(
@@ -16,7 +19,9 @@ public record JobSubmission(
     Parallelism parallelism,
     HotKeyPolicy hotKeyPolicy,
     InputTopic input,
-    List<ResultTopic> results) {
+    List<ResultTopic> results,
+    @Nullable JobOrigin origin,
+    @Nullable JobFile file) {
   public static final int MAX_TASK_COUNT = 200_000;
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
@@ -27,6 +32,17 @@ public record JobSubmission(
         name,
         input.startOffsets().size()
             + JobTopology.countViewAndSinkTasks(plan, parallelism, results));
+  }
+
+  /** Creates the submission of a job that starts empty, and has no file. */
+  public JobSubmission(
+      String name,
+      JobPlan plan,
+      Parallelism parallelism,
+      HotKeyPolicy hotKeyPolicy,
+      InputTopic input,
+      List<ResultTopic> results) {
+    this(name, plan, parallelism, hotKeyPolicy, input, results, null, null);
   }
 
   /** Throws {@link IllegalArgumentException} if {@code taskCount} exceeds the limit. */

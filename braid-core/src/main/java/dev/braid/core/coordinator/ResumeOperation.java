@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a cancelled job again, once all its tasks are fenced, so that each gets a higher epoch. It
- * takes the Kafka addresses of {@code target}.
+ * takes the Kafka addresses and the file of {@code target}.
  */
 final class ResumeOperation implements Operation<JobTopology> {
   private final JobTopology target;
@@ -47,8 +47,8 @@ final class ResumeOperation implements Operation<JobTopology> {
     if (origin != null && origin.state() == JobOrigin.State.REFUSED) {
       throw new OperationException(
           Reason.CONFLICT,
-          "job %s cannot resume, because its start from job %s was refused; delete it, and submit it again"
-              .formatted(target.name(), origin.name()));
+          "job %s cannot resume, because its start was refused; delete it, and submit it again"
+              .formatted(target.name()));
     }
     int resumeCount = job.getDefinition().resumeCount();
     firstResumeCount = Math.min(firstResumeCount, resumeCount);
@@ -61,7 +61,9 @@ final class ResumeOperation implements Operation<JobTopology> {
     JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), target.plan());
     if (!job.needsFinalCheckpoint() && job.isFullyStopped()) {
       hasEdited = true;
-      draft.putJob(JobDefinition.of(moved, Phase.RUNNING));
+      draft.putJob(
+          SubmitOperation.createDefinition(
+              state, target.file() == null ? moved : moved.withFile(target.file())));
     } else if (!KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
       // A restarted source needs Kafka to complete its final checkpoint.
       draft.putJob(JobDefinition.of(moved, job.getDefinition().phase()));

@@ -46,6 +46,7 @@ final class StartPlanner {
     for (JobState job : state.getJobs()) {
       JobOrigin origin = job.getTopology().origin();
       if (origin != null
+          && origin.kind() == JobOrigin.Kind.JOB
           && origin.state() == JobOrigin.State.COPYING
           && origin.uniqueName().equals(original.uniqueName())
           && job.getDefinition().phase() != JobDefinition.Phase.DELETING) {

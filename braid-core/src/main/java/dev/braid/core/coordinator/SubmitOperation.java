@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class SubmitOperation implements Operation<JobTopology> {
   private static final int MAX_JOB_COUNT = 256;
   private static final long MAX_DEFINITION_BYTES = 24 << 20;
+  private static final long MAX_FILE_BYTES = 12 << 20;
 
   /** Creates the topology of the new job. */
   private interface JobFactory {
@@ -43,15 +44,17 @@ final class SubmitOperation implements Operation<JobTopology> {
         submission.name(),
         (state, id, uniqueName) ->
             new JobTopology(
-                id,
-                submission.name(),
-                uniqueName,
-                submission.plan(),
-                submission.parallelism(),
-                submission.hotKeyPolicy(),
-                submission.input(),
-                submission.results()),
-        submission.plan(),
+                    id,
+                    submission.name(),
+                    uniqueName,
+                    submission.plan(),
+                    submission.parallelism(),
+                    submission.hotKeyPolicy(),
+                    submission.input(),
+                    submission.results())
+                .withOrigin(submission.origin())
+                .withFile(submission.file()),
+        submission.origin() == null ? submission.plan() : null,
         random);
   }
 
@@ -117,13 +120,12 @@ final class SubmitOperation implements Operation<JobTopology> {
   /** Refuses a new or extended plan that would make the cluster state too large for its nodes. */
   static JobDefinition createDefinition(ClusterState state, JobTopology job) {
     JobDefinition definition = JobDefinition.of(job, Phase.RUNNING);
-    long ownBytes = definition.topologyJson().getBytes(StandardCharsets.UTF_8).length;
+    checkFileBytes(state, job);
+    long ownBytes = measurePlanBytes(definition);
     long otherBytes =
         state.getJobs().stream()
             .filter(other -> other.getId() != job.id())
-            .mapToLong(
-                other ->
-                    other.getDefinition().topologyJson().getBytes(StandardCharsets.UTF_8).length)
+            .mapToLong(other -> measurePlanBytes(other.getDefinition()))
             .sum();
     // An earlier release may have stored more, and its jobs can still change their addresses.
     JobState stored = state.findJob(job.id());
@@ -136,6 +138,30 @@ final class SubmitOperation implements Operation<JobTopology> {
               .formatted(ownBytes, otherBytes, MAX_DEFINITION_BYTES));
     }
     return definition;
+  }
+
+  private static void checkFileBytes(ClusterState state, JobTopology job) {
+    long ownBytes = measureFileBytes(job);
+    long otherBytes =
+        state.getJobs().stream()
+            .filter(other -> other.getId() != job.id())
+            .mapToLong(other -> measureFileBytes(other.getTopology()))
+            .sum();
+    if (ownBytes + otherBytes > MAX_FILE_BYTES) {
+      throw new OperationException(
+          Reason.CONFLICT,
+          "the job's SQL and parameters have %d bytes and those of the other jobs have %d, but the cluster's limit is %d; cancel one with delete_state"
+              .formatted(ownBytes, otherBytes, MAX_FILE_BYTES));
+    }
+  }
+
+  private static long measurePlanBytes(JobDefinition definition) {
+    return definition.topologyJson().getBytes(StandardCharsets.UTF_8).length
+        - measureFileBytes(definition.topology());
+  }
+
+  private static long measureFileBytes(JobTopology job) {
+    return job.file() == null ? 0 : job.file().measureJsonBytes();
   }
 
   /** Two jobs would give one key two sequences of versions in the topic (P2). */

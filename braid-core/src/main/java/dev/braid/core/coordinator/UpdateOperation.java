@@ -7,6 +7,7 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.plan.JobPlan;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,16 @@ final class UpdateOperation implements Operation<JobTopology> {
   private boolean draftUpdate(JobState job, ClusterState state, StateDraft draft) {
     PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
     JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), update.plan());
-    if (change.isEmpty() && KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
+    if (change.isEmpty()
+        && KafkaAddresses.haveSameAddresses(moved, job.getTopology())
+        && !replacesFile(job.getTopology())) {
       return false;
     }
     if (!job.isReadingInput()) {
       throw createCancellationError();
     }
-    JobTopology updated = change.applyTo(moved, update);
+    JobTopology updated =
+        change.applyTo(update.file() == null ? moved : moved.withFile(update.file()), update);
     try {
       JobSubmission.checkTaskCount(updated.name(), updated.countTasks());
     } catch (IllegalArgumentException excess) {
@@ -73,6 +77,13 @@ final class UpdateOperation implements Operation<JobTopology> {
     draft.putJob(SubmitOperation.createDefinition(state, updated));
     hasEdited = true;
     return true;
+  }
+
+  /** A file with an equal plan does not replace one that was stored after the request. */
+  private boolean replacesFile(JobTopology stored) {
+    return update.file() != null
+        && !update.file().equals(stored.file())
+        && Objects.equals(stored.file(), update.job().file());
   }
 
   private OperationException createCancellationError() {

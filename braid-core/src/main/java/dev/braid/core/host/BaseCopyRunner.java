@@ -1,14 +1,14 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.origin.BaseMetadata;
-import dev.braid.state.BackupSpecification;
-import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStateCopy;
 import dev.braid.state.TaskStoreOpener;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The only work of an epoch whose job {@linkplain JobTopology#awaitsStart awaits its start}. */
@@ -33,12 +33,7 @@ final class BaseCopyRunner {
       return Clock.NEVER;
     }
     if (copy == null) {
-      copy =
-          stores.openCopy(
-              specifyStore(job),
-              specifyStore(job.deriveOriginal()),
-              metadata -> BaseMetadata.convertMetadata(metadata, job, task),
-              requestStep);
+      copy = openCopy();
     }
     return copy.step(nowNanos);
   }
@@ -50,8 +45,17 @@ final class BaseCopyRunner {
     }
   }
 
-  private StoreSpecification specifyStore(JobTopology topology) {
-    return LoadedTask.specifyStore(
-        topology, task, /* epoch= */ 0, BackupSpecification.Fallback.NONE);
+  private TaskStateCopy openCopy() {
+    JobOrigin origin = Objects.requireNonNull(job.origin());
+    if (origin.hasUploadedBase(task)) {
+      return stores.openUploadedCopy(BaseStores.specifyStore(job, task), requestStep);
+    }
+    return stores.openCopy(
+        BaseStores.specifyStore(job, task),
+        origin.kind() == JobOrigin.Kind.JOB
+            ? BaseStores.specifyStore(job.deriveOriginal(), task)
+            : null,
+        metadata -> BaseMetadata.convertMetadata(metadata, job, task),
+        requestStep);
   }
 }

@@ -1,19 +1,24 @@
 package dev.braid.core.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
 import dev.braid.state.Horizon;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * The job from whose state another one starts. See journal/start-from-state.md.
+ * The state from which a job starts. See journal/start-from-state.md and journal/import.md.
  *
  * @param uniqueName the {@link JobTopology#uniqueName} of the original, which names its objects
  * @param resumeOffsets the result of {@code ResumeOffsets.resolveOffsets}, or empty if all input
  *     topics are the original's
  * @param findings what the original's tasks had found, until the start is planned
  * @param losses what the new job lacks, once the start is planned
+ * @param importedViews the indexes of the views that start with imported rows
  */
 public record JobOrigin(
     String name,
@@ -23,7 +28,25 @@ public record JobOrigin(
     List<Long> resumeOffsets,
     List<Finding> findings,
     State state,
-    List<StartLoss> losses) {
+    List<StartLoss> losses,
+    Kind kind,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> importedViews) {
+
+  /** Version 7 of the cluster state has no {@code kind}. */
+  public JobOrigin {
+    kind = Objects.requireNonNullElse(kind, Kind.JOB);
+  }
+
+  /** Who supplies the base checkpoints. The names are stored. */
+  public enum Kind {
+    /** The workers copy them from a cancelled job of this cluster. */
+    JOB,
+    /** A client uploads them from a job's copy in another store. */
+    COPY,
+    /** A client builds and uploads those of the imported views' owners. All others are empty. */
+    IMPORT
+  }
 
   /** The names are stored. */
   public enum State {
@@ -90,9 +113,42 @@ public record JobOrigin(
     return !resumeOffsets.isEmpty() && resumeOffsets.get(sourceIndex) >= 0;
   }
 
+  /** Returns the origin of a job whose {@code importedViews} start with imported rows. */
+  public static JobOrigin ofImport(List<Integer> importedViews) {
+    return new JobOrigin(
+        "",
+        "",
+        List.of(),
+        /* acceptsLoss= */ false,
+        List.of(),
+        List.of(),
+        State.COPYING,
+        List.of(),
+        Kind.IMPORT,
+        importedViews);
+  }
+
+  /** Returns whether a client uploads the base checkpoint of {@code task}. */
+  public boolean hasUploadedBase(TaskId task) {
+    return switch (kind) {
+      case JOB -> false;
+      case COPY -> task.kind() != TaskKind.SINK;
+      case IMPORT -> task.kind() == TaskKind.AGGREGATE && importedViews.contains(task.stage());
+    };
+  }
+
   public JobOrigin withOutcome(State newState, List<StartLoss> newLosses) {
     return new JobOrigin(
-        name, uniqueName, sinkLayouts, acceptsLoss, resumeOffsets, List.of(), newState, newLosses);
+        name,
+        uniqueName,
+        sinkLayouts,
+        acceptsLoss,
+        resumeOffsets,
+        List.of(),
+        newState,
+        newLosses,
+        kind,
+        importedViews);
   }
 
   /**

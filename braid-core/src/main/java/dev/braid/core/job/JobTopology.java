@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param addedGroups the views that were added after the submission. Group 0 has the others, with
  *     the source of {@code plan} and the offsets of {@code input}.
  * @param ruleSwitches where the sources of a job from an earlier release take the current rules
- * @param origin null unless the job starts from the state of another one
+ * @param origin null unless the job starts from the state of another one, or from imported rows
+ * @param file null until a release with version 8 of the cluster state has submitted, updated or
+ *     resumed the job
  */
 public record JobTopology(
     int id,
@@ -43,7 +45,8 @@ public record JobTopology(
         List<ViewGroup> addedGroups,
     Repairs repairs,
     RuleSwitches ruleSwitches,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobOrigin origin) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobOrigin origin,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable JobFile file) {
   /**
    * Version 1 of the cluster state has no {@code repairs}, and versions 1 and 2 have no {@code
    * ruleSwitches}.
@@ -89,6 +92,7 @@ public record JobTopology(
         List.of(),
         Repairs.NONE,
         RuleSwitches.NONE,
+        null,
         null);
   }
 
@@ -261,7 +265,8 @@ public record JobTopology(
         newGroups,
         repairs,
         ruleSwitches,
-        origin);
+        origin,
+        file);
   }
 
   public JobTopology withRepairs(
@@ -278,7 +283,8 @@ public record JobTopology(
         addedGroups,
         newRepairs,
         ruleSwitches,
-        origin);
+        origin,
+        file);
   }
 
   public JobTopology withGroupOwnerStorage(String storage) {
@@ -298,7 +304,8 @@ public record JobTopology(
         addedGroups,
         repairs,
         ruleSwitches,
-        origin);
+        origin,
+        file);
   }
 
   public JobTopology withRuleSwitches(RuleSwitches newSwitches) {
@@ -314,10 +321,11 @@ public record JobTopology(
         addedGroups,
         repairs,
         newSwitches,
-        origin);
+        origin,
+        file);
   }
 
-  public JobTopology withOrigin(JobOrigin newOrigin) {
+  public JobTopology withOrigin(@Nullable JobOrigin newOrigin) {
     return new JobTopology(
         id,
         name,
@@ -330,7 +338,25 @@ public record JobTopology(
         addedGroups,
         repairs,
         ruleSwitches,
-        newOrigin);
+        newOrigin,
+        file);
+  }
+
+  public JobTopology withFile(@Nullable JobFile newFile) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        parallelism,
+        hotKeyPolicy,
+        input,
+        results,
+        addedGroups,
+        repairs,
+        ruleSwitches,
+        origin,
+        newFile);
   }
 
   /**
@@ -358,6 +384,7 @@ public record JobTopology(
         addedGroups,
         repairs,
         ruleSwitches,
+        null,
         null);
   }
 
@@ -405,6 +432,14 @@ public record JobTopology(
     return "backups/" + formatTaskPath(task);
   }
 
+  /** Returns the task whose {@link #getTaskName} is {@code taskName}. */
+  public Optional<TaskId> findTask(String taskName) {
+    Integer index = parseTaskIndex(taskName);
+    return listTasks().stream()
+        .filter(task -> Objects.equals(index, task.index()) && getTaskName(task).equals(taskName))
+        .findFirst();
+  }
+
   /** Returns whether {@code task} owns windows that expire (R13). */
   public boolean sealsWindows(TaskId task) {
     return task.kind() == TaskKind.AGGREGATE
@@ -430,5 +465,10 @@ public record JobTopology(
     for (int index = 0; index < taskCount; index++) {
       tasks.add(new TaskId(kind, stage, index));
     }
+  }
+
+  private static @Nullable Integer parseTaskIndex(String taskName) {
+    String digits = taskName.substring(taskName.lastIndexOf('-') + 1);
+    return digits.matches("[0-9]{1,9}") ? Integer.valueOf(digits) : null;
   }
 }

@@ -60,6 +60,22 @@ public final class BaseMetadata {
     return MetadataCodec.encodeMetadata(metadata);
   }
 
+  /**
+   * Returns the encoded base of an owner of imported rows.
+   *
+   * @param lastWindowEndMillis the end of the rows' last window, or {@link Long#MIN_VALUE}
+   */
+  public static byte[] createImportedMetadata(
+      JobTopology job, TaskId task, long lastWindowEndMillis) {
+    OwnerMetadata owner =
+        convertOwner((OwnerMetadata) TaskMetadata.createInitial(job, task), job, task);
+    if (owner.expiry() != null) {
+      // The result topics must retain the imported windows until they expire.
+      owner.expiry().writeTimes().endMillis()[0] = lastWindowEndMillis;
+    }
+    return MetadataCodec.encodeMetadata(owner);
+  }
+
   /** A receiver's base may be older than the source's, so nothing counts as trimmed. */
   private static SourceMetadata convertSource(SourceMetadata source, JobTopology job, TaskId task) {
     long trimOffset = job.getGroup(task.stage()).startOffsets().get(task.index());

@@ -95,6 +95,18 @@ final class BaseSummary {
     return highestEpoch;
   }
 
+  /** Returns the first record that the bases need to continue exactly. */
+  long findFirstNeededOffset(TaskId source) {
+    PartitionCoverage coverage = getCoverage(source);
+    PartitionGaps gaps = coverage.getInheritedGaps();
+    long sampleOffset =
+        gaps.findFirstNeededOffset(
+            coverage.getHotSets(),
+            gaps.skipOmitted(coverage.getLowestCursor()),
+            job.getGroup(source.stage()).startOffsets().get(source.index()));
+    return gaps.skipOmitted(Math.min(sampleOffset, coverage.getSourcePosition()));
+  }
+
   /** Returns what {@link #planStart} needs to know of the input topic. */
   Set<InputInspector.Query> listQueries() {
     Set<InputInspector.Query> queries = new LinkedHashSet<>();

@@ -17,6 +17,7 @@ import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
@@ -134,6 +135,9 @@ final class JobSubmitter {
       DerivedSubmission derived = prepareDerivedJob(request, request.origin(), cluster);
       return (coordinator, callback) -> coordinator.submitDerivedJob(derived, callback);
     }
+    if (request.imports() != null) {
+      OriginRequest.checkNameIsUnused(request.name(), cluster.jobs());
+    }
     for (JobStatus existing : cluster.jobs()) {
       JobTopology job = existing.topology();
       if (!job.name().equals(request.name()) || existing.state() == JobStatus.State.DELETING) {
@@ -149,7 +153,8 @@ final class JobSubmitter {
       PlanChange.checkResumption(job, request.plan());
       JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
       StoredJobChecks.checkAddresses(job, moved, topics);
-      return (coordinator, callback) -> coordinator.resumeJob(moved, callback);
+      return (coordinator, callback) ->
+          coordinator.resumeJob(moved.withFile(request.file()), callback);
     }
     JobSubmission submission = prepareNewJob(request, cluster);
     return (coordinator, callback) -> coordinator.submitJob(submission, callback);
@@ -187,13 +192,26 @@ final class JobSubmitter {
     List<ResultTopic> results =
         List.copyOf(prepareResultTopics(plan, plan.sinks(), input, cluster).values());
     return new DerivedSubmission(
-        request.name(), original, plan, input, results, origin.acceptsLoss(), resumeOffsets);
+        request.name(),
+        original,
+        plan,
+        input,
+        results,
+        origin.acceptsLoss(),
+        resumeOffsets,
+        origin.copy() == null ? null : origin.copy().findings(),
+        request.file());
   }
 
   private JobSubmission prepareNewJob(SubmitRequest request, ClusterSnapshot cluster)
       throws TopicException {
     int workerCount = requireWorkers(cluster);
-    InputTopic input = topics.describeInputTopic(request.plan().source());
+    ImportRequest imports = request.imports();
+    JobOrigin origin = imports == null ? null : imports.createOrigin(request);
+    InputTopic input =
+        imports == null
+            ? topics.describeInputTopic(request.plan().source())
+            : imports.resolveInput(request.plan().source(), topics);
     ProgramSizeCheck.checkViews(request.plan().views(), input.startOffsets().size(), workerCount);
     TimeUnitCheck.checkNewViews(request.plan().source(), request.plan().views(), input, topics);
     List<ResultTopic> results =
@@ -214,7 +232,9 @@ final class JobSubmitter {
         Parallelism.ofAggregateCount(aggregateCount),
         HotKeyPolicy.DEFAULT,
         input,
-        results);
+        results,
+        origin,
+        request.file());
   }
 
   /** Without workers, views that fit on a single worker pass, and others cannot be checked yet. */
@@ -272,7 +292,8 @@ final class JobSubmitter {
         startOffsets,
         prepareResultTopics(
             request.plan(), listAddedSinks(request.plan(), change), job.input(), cluster),
-        request.recompiledViews());
+        request.recompiledViews(),
+        request.file());
   }
 
   /** Returns the added sinks as {@code plan} has them, where they refer to its own views. */

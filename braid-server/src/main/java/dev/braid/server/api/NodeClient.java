@@ -232,7 +232,11 @@ public final class NodeClient {
     }
     return HttpResponse.BodySubscribers.mapping(
         HttpResponse.BodySubscribers.ofByteArray(),
-        body -> Response.ofEncodedJson(HttpResponseStatus.valueOf(head.statusCode()), body));
+        body ->
+            new Response(
+                HttpResponseStatus.valueOf(head.statusCode()),
+                head.headers().firstValue("content-type").orElse("application/json"),
+                body));
   }
 
   /** With TLS, the URL holds an IP address, as {@link NodeTls#configureHttpClient} requires. */

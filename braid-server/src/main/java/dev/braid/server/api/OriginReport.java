@@ -10,7 +10,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The job from whose state a job starts, in a reply. docs/http.md defines the fields. */
-record OriginReport(String job, String state, int lossCount, List<Loss> losses) {
+record OriginReport(
+    String kind,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String job,
+    String state,
+    int lossCount,
+    List<Loss> losses) {
 
   private static final int MAX_LOSS_COUNT = 10_000;
 
@@ -30,6 +35,7 @@ record OriginReport(String job, String state, int lossCount, List<Loss> losses) 
     return origin == null
         ? null
         : new OriginReport(
+            Labels.formatEnum(origin.kind()),
             origin.name(),
             Labels.formatEnum(origin.state()),
             origin.losses().size(),

@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.base.bytes.FormatException;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.core.coordinator.DerivedSubmission;
@@ -11,17 +12,26 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.repair.ResumeOffsets;
 import dev.braid.core.repair.TopicSnapshot;
+import dev.braid.core.transfer.JobDescription;
 import dev.braid.server.http.HttpException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of a submission that starts a job from the state of the job {@code jobName}. */
-record OriginRequest(String jobName, boolean acceptsLoss, ResumeOffsets resumeOffsets) {
+/**
+ * The fields of a submission that starts a job from the state of the job {@code jobName}.
+ *
+ * @param copy null if that job is on this cluster. Otherwise the client uploads its state.
+ */
+record OriginRequest(
+    String jobName,
+    @Nullable JobDescription copy,
+    boolean acceptsLoss,
+    ResumeOffsets resumeOffsets) {
 
   /**
-   * Returns null if {@code body} has no field {@code from}. Throws {@link
+   * Returns null if {@code body} has neither {@code from} nor {@code from_copy}. Throws {@link
    * IllegalArgumentException}.
    */
   static @Nullable OriginRequest parseFields(JsonNode body) {
@@ -29,18 +39,21 @@ record OriginRequest(String jobName, boolean acceptsLoss, ResumeOffsets resumeOf
       throw new IllegalArgumentException("accept_loss must be true or false");
     }
     boolean acceptsLoss = body.path("accept_loss").booleanValue();
-    if (!body.hasNonNull("from")) {
+    JobDescription copy = body.hasNonNull("from_copy") ? parseCopy(body) : null;
+    if (copy == null && !body.hasNonNull("from")) {
       if (acceptsLoss || body.hasNonNull("resume_from")) {
         throw new IllegalArgumentException(
             "accept_loss and resume_from apply only together with from");
       }
       return null;
     }
-    String jobName = SubmitRequest.getText("from", body.get("from"));
+    String jobName =
+        copy != null ? copy.topology().name() : SubmitRequest.getText("from", body.get("from"));
     JobSubmission.checkName(jobName);
     try {
       return new OriginRequest(
           jobName,
+          copy,
           acceptsLoss,
           body.hasNonNull("resume_from")
               ? ResumeOffsets.parseOffsets(
@@ -51,19 +64,40 @@ record OriginRequest(String jobName, boolean acceptsLoss, ResumeOffsets resumeOf
     }
   }
 
+  private static JobDescription parseCopy(JsonNode body) {
+    if (body.hasNonNull("from")) {
+      throw new IllegalArgumentException("from excludes from_copy");
+    }
+    try {
+      return JobDescription.decodeDescription(
+          SubmitRequest.getText("from_copy", body.get("from_copy")));
+    } catch (FormatException malformed) {
+      throw new IllegalArgumentException("from_copy: " + malformed.getMessage(), malformed);
+    }
+  }
+
+  static void checkNameIsUnused(String name, List<JobStatus> jobs) {
+    if (findJob(name, jobs).isPresent()) {
+      throw HttpException.ofConflict(
+          "job '%s' already exists, but a job that starts from saved or imported state needs an unused name; `braid cancel %s --delete-state` frees it"
+              .formatted(name, name));
+    }
+  }
+
   /** Returns the original, if a job with {@code newName} may start from it. */
   JobTopology findOriginal(String newName, List<JobStatus> jobs) {
+    if (copy != null) {
+      checkNameIsUnused(newName, jobs);
+      DerivedSubmission.checkOriginal(copy.topology(), /* isCancelled= */ true);
+      return copy.topology();
+    }
     JobStatus original =
         findJob(jobName, jobs)
             .orElseThrow(
                 () ->
                     HttpException.ofBadRequest(
                         "from names job '" + jobName + "', which does not exist"));
-    if (findJob(newName, jobs).isPresent()) {
-      throw HttpException.ofConflict(
-          "job '%s' already exists, but a job that starts from saved state needs an unused name"
-              .formatted(newName));
-    }
+    checkNameIsUnused(newName, jobs);
     DerivedSubmission.checkOriginal(
         original.topology(), original.state() == JobStatus.State.CANCELLED);
     return original.topology();

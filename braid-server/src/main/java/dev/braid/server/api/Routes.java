@@ -14,6 +14,7 @@ final class Routes {
   static final String VIEW = "{view}";
   static final String TASK = "{task}";
   static final String WORKER = "{worker}";
+  static final String OBJECT = "{object}";
 
   /** The query parameter that tells a job from earlier and later ones with its name. */
   static final String INSTANCE = "instance";
@@ -41,7 +42,15 @@ final class Routes {
   static final Route SUBMIT_JOB =
       Route.ofCommand(POST, "/v1/jobs")
           .withBodyFields(
-              "name", "sql", "parameters", "parallelism", "from", "accept_loss", "resume_from");
+              "name",
+              "sql",
+              "parameters",
+              "parallelism",
+              "from",
+              "from_copy",
+              "accept_loss",
+              "resume_from",
+              "import");
   static final Route UPDATE_JOB =
       Route.ofCommand(PUT, "/v1/jobs/{job}")
           .withBodyFields("name", "sql", "parameters", "parallelism")
@@ -58,6 +67,19 @@ final class Routes {
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
   static final Route BACK_UP_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/backup").withParameters(JobBackup.REQUEST_ID);
+  static final Route GET_DEFINITION =
+      Route.ofAdminQuery(GET, "/v1/jobs/{job}/definition").withParameters(INSTANCE);
+  static final Route GET_BACKUP_OBJECT =
+      Route.ofAdminQuery(GET, "/v1/jobs/{job}/tasks/{task}/objects/{object}")
+          .withParameters(INSTANCE);
+  static final Route PUT_BASE_OBJECT =
+      Route.ofCommand(PUT, "/v1/jobs/{job}/tasks/{task}/objects/{object}")
+          .withParameters(INSTANCE, "base")
+          .withBinaryBody();
+  static final Route FIND_INPUT_RETENTION =
+      Route.ofAdminQuery(POST, "/v1/jobs/{job}/input-retention")
+          .withBodyFields("offsets")
+          .withParameters(INSTANCE);
   static final Route REPAIR_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/repair")
           .withParameters("accept_loss", "take_over", "resume_from", INSTANCE);
@@ -103,6 +125,10 @@ final class Routes {
           LIST_TASKS,
           RESTART_TASK,
           BACK_UP_JOB,
+          GET_DEFINITION,
+          GET_BACKUP_OBJECT,
+          PUT_BASE_OBJECT,
+          FIND_INPUT_RETENTION,
           REPAIR_JOB,
           GET_CLUSTER,
           FENCE_CLUSTER,

@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.job.JobFile;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.transfer.JobDescription;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param statesStart whether the source has the option {@code start_from}
  * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
  * @param origin null unless the job starts from the state of another one
+ * @param imports null unless the job starts from imported rows
  */
 record SubmitRequest(
     String name,
@@ -36,7 +39,9 @@ record SubmitRequest(
     @Nullable Integer aggregateCount,
     boolean statesStart,
     List<ViewPlan> recompiledViews,
-    @Nullable OriginRequest origin) {
+    @Nullable OriginRequest origin,
+    @Nullable ImportRequest imports,
+    JobFile file) {
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -63,15 +68,22 @@ record SubmitRequest(
     if (origin != null && pathName != null) {
       throw HttpException.ofBadRequest("from starts a new job, so an update cannot have it");
     }
+    ImportRequest imports = ImportRequest.parseFields(root);
+    if (imports != null && origin != null) {
+      throw HttpException.ofBadRequest("import excludes from and from_copy");
+    }
     String storedName = origin == null ? name : origin.jobName();
+    JobDescription copy = origin == null ? null : origin.copy();
     List<StoredView> storedViews =
-        jobs.stream()
-            .filter(
-                job ->
-                    job.topology().name().equals(storedName)
-                        && job.state() != JobStatus.State.DELETING)
-            .flatMap(job -> listStoredViews(job.topology()))
-            .toList();
+        copy != null
+            ? listStoredViews(copy.topology()).toList()
+            : jobs.stream()
+                .filter(
+                    job ->
+                        job.topology().name().equals(storedName)
+                            && job.state() != JobStatus.State.DELETING)
+                .flatMap(job -> listStoredViews(job.topology()))
+                .toList();
     String sql = getText("sql", root.path("sql"));
     Map<String, String> parameters = getParameters(root);
     JobPlan plan = compileJob(sql, parameters, functions, storedViews);
@@ -86,7 +98,14 @@ record SubmitRequest(
               plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks());
     }
     return new SubmitRequest(
-        name, plan, aggregateCount, startMillis != SourcePlan.EARLIEST, recompiledViews, origin);
+        name,
+        plan,
+        aggregateCount,
+        startMillis != SourcePlan.EARLIEST,
+        recompiledViews,
+        origin,
+        imports,
+        new JobFile(sql, parameters));
   }
 
   /** Returns the views of a new job with {@code sql} that differ from those of {@code plan}. */

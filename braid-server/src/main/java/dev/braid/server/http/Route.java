@@ -17,6 +17,7 @@ import java.util.Set;
  * @param requiredAccess the lowest level that may use the route
  * @param parameterNames the query parameters that the route accepts
  * @param fieldNames the fields that the route accepts in its body
+ * @param hasBinaryBody whether the body is not JSON
  */
 public record Route(
     HttpMethod method,
@@ -24,7 +25,8 @@ public record Route(
     boolean changesState,
     Access requiredAccess,
     List<String> parameterNames,
-    List<String> fieldNames) {
+    List<String> fieldNames,
+    boolean hasBinaryBody) {
   public static final String KEY = "{key}";
 
   /** Routes with this first segment are for nodes only. */
@@ -39,6 +41,11 @@ public record Route(
     return createRoute(method, path, false, Access.READ);
   }
 
+  /** Returns a route that changes nothing, but that a token for reading does not permit. */
+  public static Route ofAdminQuery(HttpMethod method, String path) {
+    return createRoute(method, path, false, Access.ADMIN);
+  }
+
   public static Route ofCommand(HttpMethod method, String path) {
     return createRoute(method, path, true, Access.ADMIN);
   }
@@ -48,15 +55,40 @@ public record Route(
     List<String> pattern = RequestTarget.parse(path).segments();
     boolean isInternal = pattern.get(0).equals(INTERNAL_SEGMENT);
     return new Route(
-        method, pattern, changesState, isInternal ? Access.NODE : access, List.of(), List.of());
+        method,
+        pattern,
+        changesState,
+        isInternal ? Access.NODE : access,
+        List.of(),
+        List.of(),
+        /* hasBinaryBody= */ false);
   }
 
   public Route withParameters(String... names) {
-    return new Route(method, pattern, changesState, requiredAccess, List.of(names), fieldNames);
+    return new Route(
+        method, pattern, changesState, requiredAccess, List.of(names), fieldNames, hasBinaryBody);
   }
 
   public Route withBodyFields(String... names) {
-    return new Route(method, pattern, changesState, requiredAccess, parameterNames, List.of(names));
+    return new Route(
+        method,
+        pattern,
+        changesState,
+        requiredAccess,
+        parameterNames,
+        List.of(names),
+        hasBinaryBody);
+  }
+
+  public Route withBinaryBody() {
+    return new Route(
+        method,
+        pattern,
+        changesState,
+        requiredAccess,
+        parameterNames,
+        fieldNames,
+        /* hasBinaryBody= */ true);
   }
 
   /** Public routes accept any parameter, because probes and links to pages add their own. */
@@ -79,7 +111,9 @@ public record Route(
   /** Refuses any field in a JSON object that the handler does not read. */
   void checkUnusedBody(byte[] body) {
     boolean isUnused = fieldNames.isEmpty() && body.length > 0 && requiredAccess != Access.PUBLIC;
-    if (isUnused && new String(body, StandardCharsets.UTF_8).stripLeading().startsWith("{")) {
+    if (isUnused
+        && !hasBinaryBody
+        && new String(body, StandardCharsets.UTF_8).stripLeading().startsWith("{")) {
       var unusedBody = parseBody(body);
     }
   }

@@ -17,6 +17,7 @@ import dev.braid.server.api.Readiness;
 import dev.braid.server.api.ResultTopicMonitor;
 import dev.braid.server.api.RuleSwitchProposer;
 import dev.braid.server.api.TopicClaimKeeper;
+import dev.braid.server.api.TransferRoutes;
 import dev.braid.server.exit.ExitReportDecoder;
 import dev.braid.server.http.Router;
 import dev.braid.server.metrics.ClusterMetrics;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 
 /**
  * Runs a {@link Coordinator} on three loops. The network loop serves its connections and grants
@@ -133,6 +135,7 @@ public final class CoordinatorNode {
         () ->
             loop.submitQuery(coordinator::listJobs)
                 .thenApply(jobs -> samples -> deliveries.addSamples(jobs, samples)));
+    Executor submissions = runtime.startPool("submission", SUBMISSION_THREAD_COUNT);
     new CoordinatorRoutes(
             access,
             () -> clusterState,
@@ -140,7 +143,13 @@ public final class CoordinatorNode {
             runtime.topics,
             deliveries,
             runtime.functions,
-            runtime.startPool("submission", SUBMISSION_THREAD_COUNT))
+            submissions)
+        .addRoutes(router);
+    new TransferRoutes(
+            access,
+            runtime.objectStore.bindToLoop(runtime.httpExecutor),
+            runtime.topics,
+            submissions)
         .addRoutes(router);
     return runtime.startServing(
         router,

@@ -65,7 +65,8 @@ class AddedViewTest {
     JobTopology job = status.topology();
     SubmitRequest request = parseUpdate(status, UPDATED_SQL);
     JobUpdate update =
-        new JobUpdate(job, request.plan(), List.of(0L), Map.of(), request.recompiledViews());
+        new JobUpdate(
+            job, request.plan(), List.of(0L), Map.of(), request.recompiledViews(), request.file());
 
     JobTopology updated = PlanChange.comparePlans(job, request.plan()).applyTo(job, update);
     JobTopology moved = KafkaAddresses.adoptAddresses(updated, request.plan());

@@ -40,6 +40,8 @@ class OpenApiIT {
       checkPost(worker, "/v1/workers/{worker}/drain", 202, Map.of());
       checkPost(worker, "/v1/cluster/fence", 200, Map.of());
       job.checkProgress(List.of(worker));
+      checkPost(worker, "/v1/jobs/{job}/backup", 200, Map.of());
+      checkPost(worker, "/v1/jobs/{job}/input-retention", 200, Map.of("offsets", List.of(0, 0)));
 
       for (TestClient client : List.of(worker, new TestClient(cluster.coordinators.get(0)))) {
         for (String signature : document.listSignatures()) {
@@ -80,6 +82,7 @@ class OpenApiIT {
         .replace("{view}/windows", "days/windows?until=2020-01-02")
         .replace("{view}", "shops")
         .replace("{key}", "a")
+        .replace("{object}", "manifest")
         .replace("{task}", "source-1")
         .replace("{worker}", "worker-1");
   }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P4: a task's store requests stay in its own prefixes, and no task outside the {@link FaultScope}
@@ -119,10 +120,12 @@ public final class LocalRecoveryChecker {
    * job.
    */
   public static void checkCopyRequest(
-      StoreSpecification store, StoreSpecification original, RemoteService.Request request) {
+      StoreSpecification store,
+      @Nullable StoreSpecification original,
+      RemoteService.Request request) {
     boolean isRead =
         request.operation().startsWith("get") || request.operation().startsWith("list");
-    if ((isRead ? Stream.of(store, original) : Stream.of(store))
+    if ((isRead && original != null ? Stream.of(store, original) : Stream.of(store))
         .flatMap(each -> Stream.of(each.prefix(), each.backup().prefix()))
         .noneMatch(request.target()::startsWith)) {
       throw new Violation(

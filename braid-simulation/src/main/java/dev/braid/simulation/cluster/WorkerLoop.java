@@ -154,6 +154,13 @@ public final class WorkerLoop {
   /** Each store gets a client of its own, so that every request is attributed to its task. */
   private final class StoreOpener implements TaskStoreOpener {
     @Override
+    public TaskStateCopy openUploadedCopy(StoreSpecification specification, Runnable requestStep) {
+      return createStores(
+              request -> LocalRecoveryChecker.checkCopyRequest(specification, null, request))
+          .openUploadedCopy(specification, requestStep);
+    }
+
+    @Override
     public TaskStore openStore(StoreSpecification specification, Runnable requestStep) {
       TaskStore store =
           createStores(cluster.getJobs().handleStoreOpened(WorkerLoop.this, specification))
@@ -171,7 +178,7 @@ public final class WorkerLoop {
     @Override
     public TaskStateCopy openCopy(
         StoreSpecification specification,
-        StoreSpecification original,
+        @Nullable StoreSpecification original,
         TaskStateCopy.MetadataConverter converter,
         Runnable requestStep) {
       return createStores(

@@ -74,6 +74,10 @@ public record Manifest(
     }
   }
 
+  public Manifest withStateName(String newName) {
+    return new Manifest(id, lazyWidth, residentWidth, runs, residentSections, metadata, newName);
+  }
+
   public Manifest withMetadata(byte[] newMetadata) {
     return new Manifest(
         id, lazyWidth, residentWidth, runs, residentSections, newMetadata, stateName);

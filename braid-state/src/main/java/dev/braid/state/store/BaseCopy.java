@@ -2,27 +2,30 @@ package dev.braid.state.store;
 
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.PermanentFailureException;
-import dev.braid.state.CheckpointId;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStateCopy;
 import dev.braid.state.format.BackupManifest;
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
+import dev.braid.state.format.SortedRunWriter;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes the newest readable checkpoint or backup of another store this store's <em>base</em>: first
- * its backup, and then its only checkpoint. Both copies are physical and verified.
+ * its backup, and then its only checkpoint. A client may upload that backup instead. Both copies
+ * are physical and verified.
  *
  * <p>Several epochs may copy at once. They write equal contents under equal names, and the one that
  * creates the backup manifest decides the base. So none has to be fenced, and a successor continues
@@ -31,17 +34,36 @@ import org.slf4j.LoggerFactory;
 final class BaseCopy implements TaskStateCopy {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(BaseCopy.class);
-  private static final CheckpointId EMPTY_BASE_ID = new CheckpointId(0, 1);
+
+  private static final long MIN_POLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_POLL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final StoreContext context;
-  private final StoreSpecification original;
-  private final MetadataConverter converter;
+  private final @Nullable StoreSpecification original;
+
+  /** Null if a client uploads the base. */
+  private final @Nullable MetadataConverter converter;
+
   private final String backupPrefix;
+  private long pollDelayNanos = MIN_POLL_DELAY_NANOS;
 
   /** A checkpoint object with the metadata and the state name of the new store. */
   private record Base(Manifest manifest, byte[] content) {}
 
-  BaseCopy(StoreContext context, StoreSpecification original, MetadataConverter converter) {
+  /** Without {@code original}, the base is empty. */
+  static BaseCopy copyOriginal(
+      StoreContext context, @Nullable StoreSpecification original, MetadataConverter converter) {
+    return new BaseCopy(context, original, converter);
+  }
+
+  static BaseCopy copyUpload(StoreContext context) {
+    return new BaseCopy(context, null, null);
+  }
+
+  private BaseCopy(
+      StoreContext context,
+      @Nullable StoreSpecification original,
+      @Nullable MetadataConverter converter) {
     this.context = context;
     this.original = original;
     this.converter = converter;
@@ -68,23 +90,42 @@ final class BaseCopy implements TaskStateCopy {
         BackupManifest::decode,
         manifest -> {
           if (manifest.isEmpty()) {
-            listCandidates();
+            handleMissingBase();
           } else if (manifest.get().writerEpoch() == 0) {
             copyToStoragePrefix(Objects.requireNonNull(manifest.get().checkpoint()));
           }
         });
   }
 
+  private void handleMissingBase() {
+    if (converter == null) {
+      context.scheduleAction(context.getNanos() + pollDelayNanos, this::readOwnManifest);
+      pollDelayNanos = Math.min(MAX_POLL_DELAY_NANOS, pollDelayNanos + pollDelayNanos / 4);
+    } else if (original == null) {
+      context.runInBackground(this::createEmptyBase, this::storeBackup);
+    } else {
+      listCandidates();
+    }
+  }
+
+  private StoreSpecification getOriginal() {
+    return Objects.requireNonNull(original);
+  }
+
+  private byte[] convertMetadata(byte @Nullable [] metadata) {
+    return Objects.requireNonNull(converter).convertMetadata(metadata);
+  }
+
   /** The backup's checkpoint object counts without its manifest too, which may be damaged. */
   private void listCandidates() {
     context.listObjects(
-        original.prefix(),
+        getOriginal().prefix(),
         checkpoints ->
             context.listObjects(
-                original.backup().prefix(),
+                getOriginal().backup().prefix(),
                 backups ->
                     readObject(
-                        List.of(original.backup().prefix() + BackupManifest.OBJECT_NAME),
+                        List.of(getOriginal().backup().prefix() + BackupManifest.OBJECT_NAME),
                         BackupManifest::decode,
                         manifest ->
                             tryNextCandidate(
@@ -111,7 +152,7 @@ final class BaseCopy implements TaskStateCopy {
         () -> {
           LOGGER.warn(
               "checkpoint {}{} is unreadable, so {} starts from an older state",
-              original.prefix(),
+              getOriginal().prefix(),
               name,
               context.specification.stateName());
           tryNextCandidate(candidates);
@@ -132,39 +173,28 @@ final class BaseCopy implements TaskStateCopy {
   }
 
   private List<String> listOriginalPrefixes() {
-    return List.of(original.prefix(), original.backup().prefix());
+    return List.of(getOriginal().prefix(), getOriginal().backup().prefix());
   }
 
   private Base convertCheckpoint(ObjectName name, byte[] content) {
     Manifest stored = CheckpointObject.decodeManifest(name, content);
-    if (stored.stateName() != null && !stored.stateName().equals(original.stateName())) {
+    if (stored.stateName() != null && !stored.stateName().equals(getOriginal().stateName())) {
       throw new FormatException(
-          "it belongs to %s, not to %s".formatted(stored.stateName(), original.stateName()));
+          "it belongs to %s, not to %s".formatted(stored.stateName(), getOriginal().stateName()));
     }
     Manifest manifest =
-        new Manifest(
-            stored.id(),
-            stored.lazyWidth(),
-            stored.residentWidth(),
-            stored.runs(),
-            stored.residentSections(),
-            converter.convertMetadata(stored.metadata()),
-            context.specification.stateName());
+        stored
+            .withMetadata(convertMetadata(stored.metadata()))
+            .withStateName(context.specification.stateName());
     return new Base(manifest, CheckpointObject.replaceManifest(content, manifest));
   }
 
   private Base createEmptyBase() {
-    StoreSpecification store = context.specification;
-    Manifest manifest =
-        new Manifest(
-            EMPTY_BASE_ID,
-            store.merger().getWidth(),
-            store.residentWidth(),
-            List.of(),
-            List.of(),
-            converter.convertMetadata(null),
-            store.stateName());
-    return new Base(manifest, new CheckpointObject(EMPTY_BASE_ID).encodeObject(manifest));
+    byte[] content =
+        SortedRunWriter.encodeEmptyCheckpoint(context.specification, convertMetadata(null));
+    return new Base(
+        CheckpointObject.decodeManifest(ObjectName.ofCheckpoint(SortedRunWriter.BASE_ID), content),
+        content);
   }
 
   private void storeBackup(Base base) {

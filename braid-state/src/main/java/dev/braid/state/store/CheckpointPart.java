@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** One object that a checkpoint needs, and the ranges of it that the checkpoint references. */
-record CheckpointPart(
+public record CheckpointPart(
     ObjectName name,
     boolean hasManifest,
     List<SegmentDescriptor> segments,
     List<Section> sections) {
   /** Returns the parts of {@code checkpoint}, sorted by name. */
-  static List<CheckpointPart> listParts(Manifest checkpoint) {
+  public static List<CheckpointPart> listParts(Manifest checkpoint) {
     Map<ObjectName, List<SegmentDescriptor>> segments =
         checkpoint.runs().stream()
             .flatMap(List::stream)
@@ -38,7 +38,7 @@ record CheckpointPart(
   }
 
   /** Returns a lower bound of the object's size. */
-  int computeMinBytes() {
+  public int computeMinBytes() {
     return sections.stream().mapToInt(Section::getEndOffset).reduce(1, Math::max);
   }
 
@@ -49,7 +49,7 @@ record CheckpointPart(
   /**
    * Returns {@code content}, or throws {@link FormatException} if a referenced range is corrupt.
    */
-  byte[] verifyContent(byte[] content) {
+  public byte[] verifyContent(byte[] content) {
     if (content.length < computeMinBytes()) {
       throw new FormatException(name + " is truncated to " + content.length + " bytes");
     }

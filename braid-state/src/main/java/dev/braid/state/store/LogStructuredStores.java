@@ -9,6 +9,7 @@ import dev.braid.state.TaskStore;
 import dev.braid.state.TaskStoreOpener;
 import dev.braid.state.object.ObjectStore;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the log-structured stores of one event loop. */
 public final class LogStructuredStores implements TaskStoreOpener {
@@ -36,11 +37,16 @@ public final class LogStructuredStores implements TaskStoreOpener {
   @Override
   public TaskStateCopy openCopy(
       StoreSpecification specification,
-      StoreSpecification original,
+      @Nullable StoreSpecification original,
       TaskStateCopy.MetadataConverter converter,
       Runnable requestStep) {
-    return new BaseCopy(
+    return BaseCopy.copyOriginal(
         new StoreContext(environment, specification, requestStep), original, converter);
+  }
+
+  @Override
+  public TaskStateCopy openUploadedCopy(StoreSpecification specification, Runnable requestStep) {
+    return BaseCopy.copyUpload(new StoreContext(environment, specification, requestStep));
   }
 
   @Override

@@ -1,0 +1,85 @@
+package dev.braid.cli.transfer;
+
+import dev.braid.core.record.ImportedRowParser;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Matches the names in a file with the columns that an import needs. */
+final class ColumnNames {
+  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+
+  private final List<String> names;
+  private final Map<Integer, Integer> substitutes;
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private final Map<String, Integer> indexesByLowerCaseName = new HashMap<>();
+
+  ColumnNames(ImportedRowParser parser) {
+    names = parser.listColumnNames();
+    substitutes = parser.listSubstitutes();
+    for (int index = 0; index < names.size(); index++) {
+      indexesByName.put(names.get(index), index);
+      indexesByLowerCaseName.putIfAbsent(names.get(index).toLowerCase(Locale.ROOT), index);
+    }
+  }
+
+  /** The decoder puts this character in place of bytes that are not UTF-8. */
+  static void checkEncoding(@Nullable String text) {
+    if (text != null && text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+      throw new IllegalArgumentException("the text is not UTF-8; save the file as UTF-8");
+    }
+  }
+
+  /** Returns the index of the column, or -1 if the import does not need it. */
+  int findColumn(String name) {
+    Integer index = indexesByName.get(name);
+    return index != null
+        ? index
+        : indexesByLowerCaseName.getOrDefault(name.strip().toLowerCase(Locale.ROOT), -1);
+  }
+
+  /**
+   * Returns for each column the index of its name in {@code fileNames}.
+   *
+   * @throws IllegalArgumentException if a column is missing or occurs twice
+   */
+  int[] locateColumns(List<String> fileNames) {
+    int[] positions = new int[names.size()];
+    Arrays.fill(positions, -1);
+    for (int position = 0; position < fileNames.size(); position++) {
+      int index = findColumn(fileNames.get(position));
+      if (index >= 0 && positions[index] >= 0) {
+        throw new IllegalArgumentException("column " + names.get(index) + " occurs twice");
+      }
+      if (index >= 0) {
+        positions[index] = position;
+      }
+    }
+    substitutes.forEach(
+        (index, substitute) ->
+            positions[index] = positions[index] < 0 ? positions[substitute] : positions[index]);
+    for (int position : positions) {
+      if (position < 0) {
+        throw new IllegalArgumentException("missing " + describeMissingColumns(positions));
+      }
+    }
+    return positions;
+  }
+
+  private String describeMissingColumns(int[] positions) {
+    List<String> missing =
+        IntStream.range(0, positions.length)
+            .filter(index -> positions[index] < 0)
+            .mapToObj(names::get)
+            .toList();
+    return (missing.size() == 1 ? "column " : "columns ")
+        + String.join(", ", missing)
+        + (missing.contains("version")
+            ? " (version is the number of events that the row covers)"
+            : "");
+  }
+}
