@@ -5,7 +5,6 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageType;
@@ -17,13 +16,13 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.SimulatedNetwork;
-import dev.braid.simulation.runtime.Violation;
 import dev.braid.simulation.workload.KeyHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
@@ -200,7 +199,7 @@ class TruncationScheduleTest {
   }
 
   @Test
-  void topicGetsTheNewRowWhenNoTaskRemembersTheLostRecords() {
+  void sinkStopsWhenNoTaskRemembersTheLostRecords() {
     job.produceKeyEvents(3);
     job.assertConverges();
     job.simulation
@@ -212,10 +211,8 @@ class TruncationScheduleTest {
     Damage.truncatePartition(job.simulation, 0, 0);
     job.produceKeyEvents(3);
 
-    // Kafka has broken an assumption without leaving evidence. No checker may excuse the result.
-    assertThatThrownBy(() -> job.simulation.runFor(10 * SECOND))
-        .isInstanceOf(Violation.class)
-        .hasMessageContaining("with version 3 follows version 3");
+    assertReadsWaitForSinkFailure();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(3);
   }
 
   @Test
@@ -514,16 +511,58 @@ class TruncationScheduleTest {
     assertReadsWaitForSinkFailure();
   }
 
-  /** The topic has no input offsets that would reveal the replacement. */
-  @Test
-  void newEventsThatReachThePublishedVersionHideNoLoss() {
-    loseEventsAfterCheckpoint(2, false);
-    job.produceKeyEvents(5);
+  /** No version is lower than in the topic, so only the stored input positions show the loss. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "9, false", "5, true"})
+  void newEventsThatReachThePublishedVersionHideNoLoss(int eventCount, boolean hasSurvivingOwner) {
+    loseEventsAfterCheckpoint(2, hasSurvivingOwner);
+    job.produceKeyEvents(eventCount);
 
-    expectFailure(
-        "New events can hide a loss of input",
-        "with version 7 follows version 7",
-        () -> job.simulation.runFor(10 * SECOND));
+    assertReadsWaitForSinkFailure();
+    assertThat(getLastResultVersion(job.key)).isEqualTo(7);
+    RepairOutcomes.assertRefused(job, job.sink, Diagnosis.Kind.DIVERGED);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
+  }
+
+  @Test
+  void newEventsOfAnotherPartitionHideNoLoss() {
+    loseEventsAfterCheckpoint(2, false);
+    for (int index = 0; index < 6; index++) {
+      job.simulation.getProducer().produceEvent(1, List.of(job.key), false);
+    }
+
+    assertReadsWaitForSinkFailure();
+  }
+
+  /** The lost events have reached the owner only in a partial task's row. */
+  @Test
+  void newEventsHideNoLossOfSplitEvents() {
+    job = new ScriptedJob();
+    int checkpointedEventCount = 4 * ScriptedJob.BLOCK_SIZE + 1;
+    job.produceKeyEvents(checkpointedEventCount);
+    loseEventsOfKey(checkpointedEventCount, false);
+    job.produceKeyEvents(6);
+
+    assertReadsWaitForSinkFailure();
+  }
+
+  @Test
+  void positionsOfAnAcceptedLossStopNoSinkAfterALaterElection() {
+    job.produceKeyEvents(5);
+    job.assertConverges();
+    Damage.truncatePartition(job.simulation, 0, 2);
+    repairOnce(SOURCE);
+    job.produceKeyEvents(1);
+    job.assertConverges();
+
+    job.faults.restartTask(SOURCE, SECOND);
+    job.faults.restartTask(job.owner, SECOND);
+    job.simulation.runFor(SECOND / 2);
+    job.getInputLog().electLeader();
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.getState(job.sink)).isEqualTo(TaskState.RUNNING);
+    job.assertConverges();
   }
 
   @Test

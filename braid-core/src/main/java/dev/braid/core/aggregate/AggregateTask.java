@@ -115,6 +115,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
                 context,
                 store,
                 ownedRows,
+                deltas.getAppliedPositions(),
                 sinks[mark],
                 mark,
                 metadata.sinks().stream().skip(mark).findFirst()));

@@ -55,7 +55,9 @@ final class LostInputBarrier {
     }
     if (!hasRequiredVersionChecks) {
       hasRequiredVersionChecks = true;
-      Arrays.stream(outputs).forEach(SinkOutput::requireVersionChecks);
+      for (SinkOutput output : outputs) {
+        output.requireVersionChecks(deltas.getPartitionsWithNewLeader());
+      }
     }
     if (Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed)) {
       deltas.recordVersionCheck();

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.edge.AppliedPositions;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.TaskId;
@@ -70,6 +71,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
       PartialRowLayout layout,
       ChangeLog log,
       Supplier<long[]> cursors,
+      AppliedPositions positions,
       @Nullable PartialExpiry expiry) {
     this.context = context;
     this.store = store;
@@ -79,7 +81,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
     this.cursors = cursors;
     this.nextCursorsNanos = new long[owners.size()];
     this.expiry = expiry;
-    this.sender = new RowSender(context, owners, this);
+    this.sender = new RowSender(context, owners, this, positions);
     this.unqueuedRows = new UnqueuedRows[owners.size()];
     this.rowBuffer = new long[layout.getWidth()];
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());

@@ -89,7 +89,15 @@ public final class PartialTask implements Task, Checkpointer.Subject {
       deltas.resumeReplay();
     }
     this.output =
-        new PartialOutput(context, store, ownerIds, layout, changes, deltas::copyCursors, expiry);
+        new PartialOutput(
+            context,
+            store,
+            ownerIds,
+            layout,
+            changes,
+            deltas::copyCursors,
+            deltas.getAppliedPositions(),
+            expiry);
     this.owners = output.getSender();
     this.checkpointer = new Checkpointer(context, store, this);
     ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);

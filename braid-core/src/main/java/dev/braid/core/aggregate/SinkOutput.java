@@ -8,6 +8,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.edge.AppliedPositions;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.JobOffsets;
@@ -116,6 +117,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
       TaskContext context,
       TaskStore store,
       OwnedRows ownedRows,
+      AppliedPositions positions,
       int sink,
       int mark,
       Optional<StoredSink> metadata) {
@@ -127,7 +129,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.sink = sink;
     this.mark = mark;
     this.sender =
-        new RowSender(context, context.getRouter().listSinkTasks(sink, context.getId()), this);
+        new RowSender(
+            context, context.getRouter().listSinkTasks(sink, context.getId()), this, positions);
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.expiry = ownedRows.getExpiry();
@@ -189,8 +192,8 @@ final class SinkOutput implements UnconfirmedRows.Table {
     sender.setSnapshotUrgent(isSnapshotUrgent);
   }
 
-  void requireVersionChecks() {
-    sender.requireVersionChecks();
+  void requireVersionChecks(BitSet partitions) {
+    sender.requireVersionChecks(partitions);
   }
 
   void setCompleteThrough(long completeThroughMillis) {

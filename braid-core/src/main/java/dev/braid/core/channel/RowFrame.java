@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  *     delay the confirmation
  * @param isPositionCheck the frame has no rows, and a sink confirms it only after Kafka has shown
  *     that the partitions still hold all earlier rows (R10)
- * @param needsVersionCheck in the first frame for a sink: Kafka may have lost published input, so
- *     the sink takes the frame only once {@link VersionQuery queries} have found no lower version
- *     (R7)
+ * @param uncheckedPartitions in the first frame for a sink, the words of a bit set: Kafka may have
+ *     lost published input of these partitions, so the sink takes the frame only once its topic
+ *     shows no such loss (R7)
+ * @param inputPositions the sender's positions that have changed since the subscription's last
+ *     frame with rows
  * @param isCurrent the sender is current, its snapshot was confirmed, and no row waits for this
  *     edge except those that are being loaded, or were spilled after the snapshot. With a long
  *     commit interval, it is also true while rows wait only for that interval
@@ -46,7 +49,8 @@ public record RowFrame(
     boolean isSnapshotComplete,
     boolean needsImmediateConfirmation,
     boolean isPositionCheck,
-    boolean needsVersionCheck,
+    long[] uncheckedPartitions,
+    List<InputPosition> inputPositions,
     boolean isCurrent,
     long completeThroughMillis,
     long[] scanOffsets,
@@ -59,6 +63,7 @@ public record RowFrame(
     implements Payload {
   private static final int POSITION_CHECK_FLAG = 1;
   private static final int VERSION_CHECK_FLAG = 2;
+  private static final int INPUT_POSITIONS_FLAG = 4;
 
   public static RowFrame readFrom(ByteReader reader) {
     long subscription = reader.readVarLong();
@@ -71,7 +76,8 @@ public record RowFrame(
         reader.readBoolean(),
         reader.readBoolean(),
         (checkFlags & POSITION_CHECK_FLAG) != 0,
-        (checkFlags & VERSION_CHECK_FLAG) != 0,
+        (checkFlags & VERSION_CHECK_FLAG) != 0 ? reader.readSizedWords() : new long[0],
+        (checkFlags & INPUT_POSITIONS_FLAG) != 0 ? InputPosition.readList(reader) : List.of(),
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readSizedWords(),
@@ -88,15 +94,27 @@ public record RowFrame(
     return isNotice && completeThroughMillis == 0;
   }
 
+  public boolean needsVersionCheck() {
+    return uncheckedPartitions.length > 0;
+  }
+
   @Override
   public void writeTo(ByteWriter writer) {
     writer.writeVarLong(subscription);
     writer.writeVarLong(sequence);
     writer.writeByte(
-        (isPositionCheck ? POSITION_CHECK_FLAG : 0) | (needsVersionCheck ? VERSION_CHECK_FLAG : 0));
+        (isPositionCheck ? POSITION_CHECK_FLAG : 0)
+            | (needsVersionCheck() ? VERSION_CHECK_FLAG : 0)
+            | (inputPositions.isEmpty() ? 0 : INPUT_POSITIONS_FLAG));
     writer.writeBoolean(isNotice);
     writer.writeBoolean(isSnapshotComplete);
     writer.writeBoolean(needsImmediateConfirmation);
+    if (needsVersionCheck()) {
+      writer.writeSizedWords(uncheckedPartitions);
+    }
+    if (!inputPositions.isEmpty()) {
+      InputPosition.writeList(inputPositions, writer);
+    }
     writer.writeBoolean(isCurrent);
     writer.writeVarLong(completeThroughMillis);
     writer.writeSizedWords(scanOffsets);

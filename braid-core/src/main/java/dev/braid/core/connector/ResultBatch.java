@@ -26,6 +26,19 @@ public final class ResultBatch {
   private ByteWriter chunk = new ByteWriter();
   private int recordCount;
   private int sizeBytes;
+  private byte[] inputPositions = new byte[0];
+
+  /**
+   * Sets the bytes that each of the batch's transactions stores with its first record that has room
+   * for them. If they are empty, nothing is stored.
+   */
+  public void setInputPositions(byte[] inputPositions) {
+    this.inputPositions = inputPositions;
+  }
+
+  public byte[] getInputPositions() {
+    return inputPositions;
+  }
 
   /** An empty {@code value} denotes a tombstone. */
   public void addRecord(int partition, byte[] key, int keyOffset, int keyLength, ByteWriter value) {

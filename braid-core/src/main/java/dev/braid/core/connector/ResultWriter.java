@@ -22,6 +22,9 @@ public interface ResultWriter {
    */
   interface RecordVisitor {
     void visitRecord(byte[] key, byte[] value);
+
+    /** Receives the {@link ResultBatch#getInputPositions} that a visited record holds. */
+    default void visitInputPositions(byte[] inputPositions) {}
   }
 
   /**

@@ -91,6 +91,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final BitSet backlogPartitions = new BitSet();
   private final BitSet uncheckedPartitions = new BitSet(0);
   private final BitSet partitionsAwaitingCredit = new BitSet();
+  private final BitSet partitionsWithNewLeader = new BitSet(0);
+  private final AppliedPositions appliedPositions = new AppliedPositions();
 
   /** The {@link SourceProgress#replayNumber} of each partition's last frame. The default is 0. */
   private final Int2IntMap replayNumbers = new Int2IntOpenHashMap(0);
@@ -114,7 +116,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   private @Nullable Barrier barrier;
   private long nextRecoveryStatusNanos;
-  private boolean hasRecoveredAfterLeaderChange;
   private boolean hasRecoveredWithAllOwners;
   private boolean hasPassedVersionCheck;
   private boolean mayFollowUncleanElection;
@@ -196,7 +197,16 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   /** Returns whether a head of the barrier came before a truncation was excluded. */
   public boolean hasRecoveredAfterLeaderChange() {
-    return hasRecoveredAfterLeaderChange;
+    return !partitionsWithNewLeader.isEmpty();
+  }
+
+  /** Returns the partitions of those heads. The caller must not modify the result. */
+  public BitSet getPartitionsWithNewLeader() {
+    return partitionsWithNewLeader;
+  }
+
+  public AppliedPositions getAppliedPositions() {
+    return appliedPositions;
   }
 
   /** Returns whether the source of such a head knew of no owner that had kept running. */
@@ -426,7 +436,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         backupCursors.getPendingCursor(partition),
         isRecovering(partition),
         uncheckedPartitions.get(partition),
-        hasRecoveredAfterLeaderChange && !hasPassedVersionCheck,
+        hasRecoveredAfterLeaderChange() && !hasPassedVersionCheck,
         isRecovering(partition) && isRestoring);
   }
 
@@ -505,6 +515,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       consumedBytes[partition] += frame.deltas().getRemaining();
       deltaCount += deltaApplier.applyEntries(partition, frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
+      if (!isNotice) {
+        appliedPositions.recordPosition(partition, frame.toOffset(), frame.leaderEpoch());
+      }
     }
     long previousMillis = completeThroughMillis[partition];
     recordProgress(partition, progress);
@@ -532,7 +545,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     }
     long cursor = cursors.get(partition);
     if (progress.truncation().requiresVersionCheck() && isRecovering(partition)) {
-      hasRecoveredAfterLeaderChange = true;
+      partitionsWithNewLeader.set(partition);
       hasRecoveredWithAllOwners |= progress.truncation().isPossible();
       mayFollowUncleanElection |=
           progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;

@@ -2,6 +2,7 @@ package dev.braid.core.edge;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -41,6 +42,8 @@ public final class RowSender {
   private final UnconfirmedRows rows;
   private final MessageHeader header;
   private final long[] sentSequences;
+  private final AppliedPositions positions;
+  private final long[] sentPositionStamps;
 
   /** For each edge, how many rows at the front of its queue belong to the snapshot. */
   private final int[] snapshotRowCounts;
@@ -79,6 +82,7 @@ public final class RowSender {
   /** The edges that have yet to confirm a {@link RowFrame#needsVersionCheck} frame. */
   private final BitSet edgesWithUncheckedVersions = new BitSet(0);
 
+  private long[] uncheckedPartitions = NO_OFFSETS;
   private boolean hasLongCommitInterval;
   private boolean isSnapshotUrgent;
   private int maxFrameBytes;
@@ -89,11 +93,17 @@ public final class RowSender {
   private long nextLoadPollNanos;
   private long nextFullPollNanos;
 
-  public RowSender(TaskContext context, List<TaskId> receivers, UnconfirmedRows.Table table) {
+  public RowSender(
+      TaskContext context,
+      List<TaskId> receivers,
+      UnconfirmedRows.Table table,
+      AppliedPositions positions) {
     this.context = context;
     this.receivers = new TaskIndex(receivers);
     this.subscribers = new Subscribers(context, receivers.size());
     this.table = table;
+    this.positions = positions;
+    this.sentPositionStamps = new long[receivers.size()];
     this.rows = new UnconfirmedRows(table, receivers.size());
     this.header = context.createHeader(MessageType.ROW_FRAME);
     this.sentSequences = new long[receivers.size()];
@@ -120,8 +130,9 @@ public final class RowSender {
     this.isSnapshotUrgent = isSnapshotUrgent;
   }
 
-  /** Sets {@link RowFrame#needsVersionCheck} on every edge. It must precede the first frame. */
-  public void requireVersionChecks() {
+  /** Sets {@link RowFrame#uncheckedPartitions} on every edge. It must precede the first frame. */
+  public void requireVersionChecks(BitSet partitions) {
+    uncheckedPartitions = partitions.toLongArray();
     edgesWithUncheckedVersions.set(0, receivers.size());
   }
 
@@ -200,6 +211,7 @@ public final class RowSender {
       }
       subscriptionOffsets[edge] = null;
       sentSequences[edge] = 0;
+      sentPositionStamps[edge] = 0;
       edgesAwaitingConfirmation.clear(edge);
       unannouncedEdges.set(edge, !isPublishing);
       table.handleSubscription(edge, status.coveredStamp());
@@ -435,6 +447,12 @@ public final class RowSender {
     return isNotice ? OffsetRanges.NONE : table.takeCheckpointRanges(edge);
   }
 
+  private List<InputPosition> takeInputPositions(int edge) {
+    List<InputPosition> changes = positions.listChangesAfter(sentPositionStamps[edge]);
+    sentPositionStamps[edge] = positions.getLastStamp();
+    return changes;
+  }
+
   private void send(
       int edge,
       boolean isNotice,
@@ -452,7 +470,8 @@ public final class RowSender {
             isSnapshotSent(edge),
             hasMoreRows,
             !isNotice && edgesWithSentCheck.get(edge),
-            !isNotice && edgesWithUncheckedVersions.get(edge),
+            !isNotice && edgesWithUncheckedVersions.get(edge) ? uncheckedPartitions : NO_OFFSETS,
+            entries.size() == 0 ? List.of() : takeInputPositions(edge),
             isCurrent && isDrained,
             hasSentAllRows ? completeThroughMillis : 0,
             scanOffsets,

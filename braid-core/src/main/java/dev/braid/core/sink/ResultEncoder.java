@@ -2,6 +2,7 @@ package dev.braid.core.sink;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
@@ -43,6 +44,9 @@ final class ResultEncoder {
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
 
+  /** The positions of the frames since the last batch with a record. */
+  private final InputPositionSet unwrittenPositions = new InputPositionSet();
+
   ResultEncoder(JobTopology topology, TaskId task, VersionHasher hasher) {
     this.hasher = hasher;
     this.sink = task.stage();
@@ -67,6 +71,7 @@ final class ResultEncoder {
     boolean[] hasLowerVersion = {false};
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
+      sinkFrame.frame().inputPositions().forEach(unwrittenPositions::addPosition);
       entries.clear();
       long startBytes = batch.getSizeBytes();
       EntryCodec.readEntries(
@@ -100,6 +105,12 @@ final class ResultEncoder {
             }
           });
       frameEntries.add(entries.toByteArray());
+    }
+    if (batch.getRecordCount() > 0 && !unwrittenPositions.getPositions().isEmpty()) {
+      ByteWriter positions = new ByteWriter();
+      InputPosition.writeList(unwrittenPositions.getPositions(), positions);
+      batch.setInputPositions(positions.toByteArray());
+      unwrittenPositions.getPositions().clear();
     }
     return new Transaction(batch, frameEntries, hasLowerVersion[0]);
   }

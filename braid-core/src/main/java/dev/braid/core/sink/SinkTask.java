@@ -271,6 +271,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   @Override
   public void close() {
     filter.close();
+    versionCheck.close();
     writer.close();
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.core.sink;
 
-import dev.braid.base.runtime.Clock;
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,8 +40,9 @@ import java.util.function.IntPredicate;
  *
  * <p>It holds a first frame with {@link RowFrame#needsVersionCheck} until the owner has compared
  * its rows with all of its records after {@link RowFrame#confirmedPosition}. The owner's checkpoint
- * covers the earlier ones. Each scan starts at the lowest offset that an owner needs, so owners
- * that recover together share the scans.
+ * covers the earlier ones. The input positions in those records must also pass a {@link
+ * PublishedInputCheck}. Each scan starts at the lowest offset that an owner needs, so owners that
+ * recover together share the scans.
  */
 final class VersionCheck {
   /** The sink task. */
@@ -64,6 +67,7 @@ final class VersionCheck {
   private static final class Edge {
     final RowFrame frame;
     final TaskId owner;
+    final BitSet uncheckedPartitions;
 
     /** The scanned records that the owner has not answered, in the order of their scans. */
     final Queue<VersionQuery.Entry> entries = new ArrayDeque<>();
@@ -83,6 +87,7 @@ final class VersionCheck {
     Edge(RowFrame frame, TaskId owner) {
       this.frame = frame;
       this.owner = owner;
+      this.uncheckedPartitions = BitSet.valueOf(frame.uncheckedPartitions());
     }
 
     boolean needsScan(int index) {
@@ -100,6 +105,7 @@ final class VersionCheck {
   private final LongAdder scanStepCount;
   private final Listener listener;
   private final MessageHeader header;
+  private final PublishedInputCheck inputCheck;
   private final Map<Integer, Edge> edges = new TreeMap<>();
   private boolean isScanning;
 
@@ -114,11 +120,16 @@ final class VersionCheck {
     this.owners = owners;
     this.scanStepCount = scanStepCount;
     this.listener = listener;
+    this.inputCheck = new PublishedInputCheck(context);
     this.header = context.createHeader(MessageType.VERSION_QUERY);
   }
 
   void addFrame(int edge, RowFrame frame) {
     edges.put(edge, new Edge(frame, owners.getSender(edge)));
+  }
+
+  void close() {
+    inputCheck.close();
   }
 
   boolean hasFrames() {
@@ -164,7 +175,7 @@ final class VersionCheck {
    * @param endOffsets all committed rows lie before these offsets
    */
   long step(long nowNanos, long[] endOffsets, IntPredicate isInOpenTransaction) {
-    long deadline = Clock.NEVER;
+    long deadline = inputCheck.step(nowNanos);
     for (int edgeIndex : List.copyOf(edges.keySet())) {
       Edge edge = Objects.requireNonNull(edges.get(edgeIndex));
       if (edge.endOffsets.length == 0 && !isInOpenTransaction.test(edgeIndex)) {
@@ -172,7 +183,7 @@ final class VersionCheck {
       }
       if (!owners.isCurrent(edgeIndex, edge.frame)) {
         edges.remove(edgeIndex);
-      } else if (edge.isComplete()) {
+      } else if (edge.isComplete() && !inputCheck.hasUncheckedPosition(edge.uncheckedPartitions)) {
         edges.remove(edgeIndex);
         finishCheck(edgeIndex, edge);
       } else if (!edge.entries.isEmpty()) {
@@ -276,20 +287,29 @@ final class VersionCheck {
   }
 
   private void startScan(List<Edge> sharingEdges, int index, long[] fromOffsets, long[] toOffsets) {
-    // Only the visitor's thread uses these maps until the scan completes.
+    // Only the visitor's thread uses these collections until the scan completes.
     Map<Integer, Map<ByteBuffer, VersionQuery.Entry>> versionsByOwner = new HashMap<>();
     sharingEdges.forEach(edge -> versionsByOwner.put(edge.owner.index(), new LinkedHashMap<>()));
+    InputPositionSet positions = new InputPositionSet();
     KeyRouter router = context.getRouter();
     isScanning = true;
     writer.scanRecords(
         fromOffsets,
         toOffsets,
-        (key, value) -> {
-          scanStepCount.increment();
-          var versions = versionsByOwner.get(router.getOwnerIndex(key, 0, key.length));
-          if (versions != null) {
-            var entry = new VersionQuery.Entry(key.clone(), RowFormatter.parseVersion(value));
-            versions.put(ByteBuffer.wrap(entry.key()), entry);
+        new ResultWriter.RecordVisitor() {
+          @Override
+          public void visitInputPositions(byte[] inputPositions) {
+            InputPosition.readList(new ByteReader(inputPositions)).forEach(positions::addPosition);
+          }
+
+          @Override
+          public void visitRecord(byte[] key, byte[] value) {
+            scanStepCount.increment();
+            var versions = versionsByOwner.get(router.getOwnerIndex(key, 0, key.length));
+            if (versions != null) {
+              var entry = new VersionQuery.Entry(key.clone(), RowFormatter.parseVersion(value));
+              versions.put(ByteBuffer.wrap(entry.key()), entry);
+            }
           }
         },
         context.createCallback(
@@ -297,6 +317,9 @@ final class VersionCheck {
               isScanning = false;
               for (Edge edge : sharingEdges) {
                 edge.nextOffsets[index] = toOffsets[index];
+                positions.getPositions().stream()
+                    .filter(position -> edge.uncheckedPartitions.get(position.partition()))
+                    .forEach(inputCheck::addPosition);
                 addEntries(edge, Objects.requireNonNull(versionsByOwner.get(edge.owner.index())));
               }
             },

@@ -19,7 +19,10 @@ import java.util.function.Predicate;
 
 /** The result partitions of one sink task, and the broker's state of its transactional id. */
 public final class ResultLogs {
-  private record ResultRecord(int partitionIndex, long offset, byte[] key, byte[] value) {}
+  private record ResultRecord(
+      int partitionIndex, long offset, byte[] key, byte[] value, byte[] inputPositions) {}
+
+  private static final byte[] NO_POSITIONS = new byte[0];
 
   private final int sink;
   private final String topicId;
@@ -129,11 +132,16 @@ public final class ResultLogs {
   }
 
   void appendBatch(ResultBatch batch) {
-    batch.readRecords(this::appendRecord);
+    batch.readRecords(
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            appendRecord(
+                partition,
+                Arrays.copyOfRange(bytes, keyOffset, keyOffset + keyLength),
+                Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength),
+                openRecords.isEmpty() ? batch.getInputPositions() : NO_POSITIONS));
   }
 
-  private void appendRecord(
-      int partition, byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+  private void appendRecord(int partition, byte[] key, byte[] value, byte[] inputPositions) {
     int partitionIndex = Arrays.binarySearch(partitions, partition);
     if (partitionIndex < 0) {
       throw new Violation(
@@ -142,11 +150,7 @@ public final class ResultLogs {
               .formatted(Arrays.toString(partitions), partition));
     }
     openRecords.add(
-        new ResultRecord(
-            partitionIndex,
-            endOffsets[partitionIndex]++,
-            Arrays.copyOfRange(bytes, keyOffset, keyOffset + keyLength),
-            Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength)));
+        new ResultRecord(partitionIndex, endOffsets[partitionIndex]++, key, value, inputPositions));
   }
 
   void commitTransaction() {
@@ -160,6 +164,9 @@ public final class ResultLogs {
       if (record.offset() >= fromOffsets[record.partitionIndex()]
           && record.offset() < toOffsets[record.partitionIndex()]) {
         visitor.visitRecord(record.key(), record.value());
+        if (record.inputPositions().length > 0) {
+          visitor.visitInputPositions(record.inputPositions());
+        }
         recordCount++;
       }
     }

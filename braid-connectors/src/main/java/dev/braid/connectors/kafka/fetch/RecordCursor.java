@@ -208,6 +208,31 @@ public final class RecordCursor implements AutoCloseable {
     return Arrays.copyOfRange(array, valueStart, valueStart + valueLength);
   }
 
+  /**
+   * Returns the value of the header with {@code key}, or null. The cursor must have no {@linkplain
+   * #limitValueBytes limit} on values.
+   */
+  public byte @Nullable [] copyHeaderValue(byte[] key) {
+    int recordEnd = position;
+    position = valueStart + valueLength;
+    try {
+      for (long headerCount = readVarint(); headerCount > 0; headerCount--) {
+        int headerKeyLength = readLength();
+        int headerKeyStart = position;
+        position += headerKeyLength;
+        int headerValueLength = readLength();
+        position += headerValueLength;
+        if (Arrays.equals(
+            array, headerKeyStart, headerKeyStart + headerKeyLength, key, 0, key.length)) {
+          return Arrays.copyOfRange(array, position - headerValueLength, position);
+        }
+      }
+      return null;
+    } finally {
+      position = recordEnd;
+    }
+  }
+
   private boolean parseRecord(long maxRecordBytes) {
     int recordStart = position;
     int length = readLength();

@@ -5,6 +5,7 @@ import dev.braid.core.connector.RecordSizeLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,8 +29,15 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
  * length | attributes: 0 | timestamp delta: 0 | offset delta |
  *          key length | key | value length | value | header count: 0
  * </pre>
+ *
+ * <p>One record of a transaction has the header {@link #INPUT_POSITIONS_HEADER} instead of none.
  */
 final class BatchEncoder {
+  static final byte[] INPUT_POSITIONS_HEADER = "braid.input".getBytes(StandardCharsets.UTF_8);
+
+  /** The header count 0. */
+  private static final byte[] NO_HEADERS = {0};
+
   private static final int MAX_BATCH_BYTES = 1_000_000;
   private static final byte[] EMPTY_HEADER = new byte[DefaultRecordBatch.RECORD_BATCH_OVERHEAD];
 
@@ -76,12 +84,21 @@ final class BatchEncoder {
     IntFunction<BatchEncoder> createEncoder =
         partition ->
             new BatchEncoder(producer, timestampMillis, maxBatchBytes, totalBytes / partitionCount);
+    byte[][] unwrittenHeaders = {encodeHeaders(records.getInputPositions())};
     records.readRecords(
         limitBytes,
-        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
-            encoders
-                .computeIfAbsent(partition, createEncoder)
-                .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength));
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) -> {
+          byte[] headers = unwrittenHeaders[0];
+          if (EMPTY_HEADER.length + computeMaxRecordBytes(keyLength, valueLength, headers)
+              > topicBatchBytes) {
+            headers = NO_HEADERS;
+          } else {
+            unwrittenHeaders[0] = NO_HEADERS;
+          }
+          encoders
+              .computeIfAbsent(partition, createEncoder)
+              .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength, headers);
+        });
     Map<Integer, Queue<MemoryRecords>> batchesByPartition = new HashMap<>();
     encoders.forEach(
         (partition, encoder) -> {
@@ -100,6 +117,25 @@ final class BatchEncoder {
     };
   }
 
+  /** Returns a record's bytes from its header count on. */
+  private static byte[] encodeHeaders(byte[] inputPositions) {
+    if (inputPositions.length == 0) {
+      return NO_HEADERS;
+    }
+    ByteWriter headers = new ByteWriter();
+    headers.writeSignedVarLong(1);
+    headers.writeSignedVarLong(INPUT_POSITIONS_HEADER.length);
+    headers.writeBytes(INPUT_POSITIONS_HEADER, 0, INPUT_POSITIONS_HEADER.length);
+    headers.writeSignedVarLong(inputPositions.length);
+    headers.writeBytes(inputPositions, 0, inputPositions.length);
+    return headers.toByteArray();
+  }
+
+  private static int computeMaxRecordBytes(int keyLength, int valueLength, byte[] headers) {
+    return MAX_RECORD_OVERHEAD_BYTES + keyLength + valueLength + headers.length - NO_HEADERS.length;
+  }
+
+  /** Returns the length of a record without headers. */
   private static int computeRecordLength(int offsetDelta, int keyLength, int valueLength) {
     return ZERO_FIELD_BYTES
         + ByteUtils.sizeOfVarint(offsetDelta)
@@ -110,9 +146,14 @@ final class BatchEncoder {
   }
 
   private void appendRecord(
-      byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+      byte[] bytes,
+      int keyOffset,
+      int keyLength,
+      int valueOffset,
+      int valueLength,
+      byte[] headers) {
     if (batchRecordCount > 0
-        && batch.size() + keyLength + valueLength + MAX_RECORD_OVERHEAD_BYTES > maxBatchBytes) {
+        && batch.size() + computeMaxRecordBytes(keyLength, valueLength, headers) > maxBatchBytes) {
       finishBatch();
     }
     if (batchRecordCount == 0) {
@@ -120,7 +161,10 @@ final class BatchEncoder {
       batch = new ByteWriter((int) Math.min(maxBatchBytes, capacityBytes));
       batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
     }
-    batch.writeSignedVarLong(computeRecordLength(batchRecordCount, keyLength, valueLength));
+    batch.writeSignedVarLong(
+        computeRecordLength(batchRecordCount, keyLength, valueLength)
+            + headers.length
+            - NO_HEADERS.length);
     batch.writePrefix(0, 2);
     batch.writeSignedVarLong(batchRecordCount++);
     batch.writeSignedVarLong(keyLength);
@@ -128,7 +172,7 @@ final class BatchEncoder {
     // A tombstone has the length -1, which takes one byte like 0.
     batch.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
     batch.writeBytes(bytes, valueOffset, valueLength);
-    batch.writeByte(0);
+    batch.writeBytes(headers, 0, headers.length);
   }
 
   private void finishBatch() {

@@ -109,6 +109,10 @@ final class ResultScan {
     try (RecordCursor cursor = new RecordCursor(records, decompressionBuffers)) {
       while (cursor.advanceRecord() && cursor.getOffset() < toOffset) {
         visitor.visitRecord(cursor.copyKey(), cursor.copyValue());
+        byte[] inputPositions = cursor.copyHeaderValue(BatchEncoder.INPUT_POSITIONS_HEADER);
+        if (inputPositions != null) {
+          visitor.visitInputPositions(inputPositions);
+        }
         recordCount++;
       }
     }

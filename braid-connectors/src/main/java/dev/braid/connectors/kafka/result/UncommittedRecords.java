@@ -17,6 +17,10 @@ final class UncommittedRecords {
     this.recordCount = batch.getRecordCount();
   }
 
+  byte[] getInputPositions() {
+    return batch.getInputPositions();
+  }
+
   boolean isEmpty() {
     return recordCount == 0;
   }
