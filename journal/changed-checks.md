@@ -387,3 +387,9 @@ These tests were never in a release. They changed with [the timeout of 1 s](inpu
   [flapping links](health-reports.md#flapping-links). That schedule now demands that exactly the group is revoked. The old assertion remains for cuts that come in pairs.
 - `MoveBudgetTest.smallSurplusesMoveNothingWhileWorkersKeepFailing` asserted that replacements stay empty. The same schedule now demands that each
   [gets its share](move-budget.md#rebalancing) after 60 s, and that no other worker gains a task without a loss.
+
+## Input positions in result topics
+
+- `topicGetsTheNewRowWhenNoTaskRemembersTheLostRecords` asserted a repeated version. As `sinkStopsWhenNoTaskRemembersTheLostRecords`, the same schedule demands a stop and no new row.
+- The schedules of lower versions remove the positions from the topic, so that they still test the comparison of versions.
+- `known/input-truncation --no-evidence` now has no sink, because the sink finds that loss. `--new-events` is the earlier schedule.

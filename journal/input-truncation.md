@@ -90,7 +90,7 @@ And the first version of option 4 scanned from the checkpoint's scan offsets, an
 
 ## The version check
 
-Option 6 [cannot be made cheap](known-issues-audit.md#input-offsets-in-each-transaction). Option 5 was built in its place, with the trigger that options 3 and 4 lacked.
+Option 6 seemed too costly, and [came later](#input-positions-in-each-transaction). Option 5 was built first, with the trigger that options 3 and 4 lacked.
 
 - **Trigger.** Published input can be lost unnoticed only if the source has restarted and the leader has changed. A surviving owner still ends the wait for cursors, but the source then reports
   `EXCLUDED_BY_CURSORS`. It reports `EXCLUDED`, and stores the leader epoch as checked, only once every owner has recovered and finished its check. So a restart during the check repeats it.
@@ -120,7 +120,27 @@ The price of the shorter timeout is `silentSinkHidesNoLossAfterAPartialFailure`,
 To look for false alarms, the check was forced after every restart of an owner. No seed of `SeedRunTest` then reported a loss. But in the first version, one failover seed delayed a row by 19 s.
 That version held the first frame while a hot key waited for its partial task. The owner now adds such a key to its snapshot, which the sink compares as before, and the seed passes.
 
-### What the version check leaves
+## Input positions in each transaction
 
-It misses a loss if every affected key has got at least as many new events before its owner recovers (`newEventsThatReachThePublishedVersionHideNoLoss`). With a higher version, the topic is no evidence.
-With an equal version and another value it is, but an upgrade can change a value's format too, and a false alarm stops the job for good. Option 6 would find both.
+Versions miss a loss if every affected key has got at least as many new events before its owner recovers. With a higher version, the rows are no evidence.
+With an equal version and another value they seem to be, but an upgrade can change a value's format too, and a false alarm stops the job for good. So option 6 was built after all.
+
+- **Origin.** A receiver notes the offset and leader epoch of each partition's last frame with entries (`AppliedPositions`). A row frame carries those that have changed since the edge's
+  last frame, and an owner adds those of its partial tasks. A frame thus has at most one position for each event since the last one. The earlier estimate of 1 GB/s had assumed all partitions in each frame.
+- **Storage.** The sink merges its frames' positions into one header on the transaction's first record that has room. That adds no request, marker or permission, which a group offset or a second topic would.
+- **Check.** The version check's scan reads the headers. The sink asks Kafka where each position's leader epoch has ended, but only in partitions whose source has reported a new leader (`PublishedInputCheck`).
+  It leaves a partition to its source if that has reported or skipped a loss, because a stopped sink would prevent an exact skip.
+
+Asking the source in place of Kafka would have needed a new exchange with each source and replay task. Comparing in the owner needs the end of each leader epoch, which its frames do not state.
+
+By calculation, a position takes about 7 bytes. At 3M events/s that is at most 21 MB/s in row frames. With 200 partitions, a header has at most 1.4 KB. Neither was measured.
+
+**Test.** `TruncationScheduleTest.newEventsThatReachThePublishedVersionHideNoLoss` was an expected failure. `InputTruncationIT` runs a clean and a lossy restart of a real broker, and `specs/version-check.pml` is the model.
+
+### What the positions leave
+
+Only versions are compared in these cases, so new events can still hide a loss.
+
+- An earlier release wrote the records, or no record of the transaction had room for the header. The topic then has no other evidence.
+- Compaction has removed the record with the header, and no later header names its partition.
+- The header precedes the owner's checkpoint, whose cursor still trails the lost events, since they came in a partial task's row. Storing the positions in that checkpoint would find it, and was not built.

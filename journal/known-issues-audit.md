@@ -128,18 +128,3 @@ These [open problems](open-problems.md) are no [known issues](../docs/known-issu
 | Scans, metadata requests, placement and recoveries are slower than their goals. | The manual promises no such speed. |
 
 Most single runs without a known cause have no row either, since no test shows them. Nor does the growth of open scan pages.
-
-## Input offsets in each transaction
-
-The plan was to store the input offsets and leader epochs that a transaction's rows cover, with no cost for each pair of tasks, a few bytes for each commit, and no change for consumers.
-No such design meets those limits. The author of [the version check](input-truncation.md#the-version-check) wrote this argument, and nobody else has confirmed it.
-
-1. **Size.** Let the committed rows cover partition `p` up to offset `c[p]`. An election can cut any partition at any offset `t`, and published input is lost exactly if `c[p] > t`.
-   Two histories that differ in one `c[p]` need different answers for a `t` between the two values, so the stored bytes must determine all of `c`. A lower bound misses losses. An upper bound beyond the
-   log's end fails after a clean election. The partitions advance independently, so with 200 partitions and 256 possible advances each, a commit adds 200 bytes of information. A sum or hash
-   does not suffice, because the growth of one partition hides the loss of another.
-2. **Origin.** A sink does not know `c`. It can learn it from each owner, which puts those bytes into the frames of each pair of owner and sink task. It can learn a bound from each source, which adds 50,000 pairs
-   for 250 sink tasks. Or it can ask all input leaders for their end offsets before each commit.
-3. **Storage.** Consumers see a record or a header in the result topic. A committed group offset or a second topic adds a request and a marker to each transaction.
-
-So the design is possible at a higher cost, and this is no proof that "New events can hide a loss of input" has no fix.

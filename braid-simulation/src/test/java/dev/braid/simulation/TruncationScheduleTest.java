@@ -435,6 +435,7 @@ class TruncationScheduleTest {
   @Test
   void noReadOmitsTheOnlyKeyWithLostEvents() {
     loseEventsAfterCheckpoint(0, false);
+    removeInputPositions();
 
     assertReadsWaitForSinkFailure();
   }
@@ -442,6 +443,7 @@ class TruncationScheduleTest {
   @Test
   void noReadReturnsTheCheckpointedRowOfTheOnlyKeyWithLostEvents() {
     loseEventsAfterCheckpoint(2, false);
+    removeInputPositions();
 
     assertReadsWaitForSinkFailure();
   }
@@ -459,6 +461,7 @@ class TruncationScheduleTest {
   @ValueSource(booleans = {false, true})
   void restartDuringTheVersionCheckHidesNoLoss(boolean restartsSource) {
     loseEventsAfterCheckpoint(2, true);
+    removeInputPositions();
     var replies = job.holdPackets(MessageType.VERSION_REPLY, List.of(job.owner));
     job.assertKeyStaysUnavailable(8 * SECOND);
 
@@ -503,6 +506,7 @@ class TruncationScheduleTest {
     int checkpointedEventCount = 4 * ScriptedJob.BLOCK_SIZE + 1;
     job.produceKeyEvents(checkpointedEventCount);
     loseEventsOfKey(checkpointedEventCount, false);
+    removeInputPositions();
     var snapshots = job.holdPackets(MessageType.ROW_FRAME, job.partials);
     job.assertKeyStaysUnavailable(5 * SECOND);
 
@@ -616,6 +620,15 @@ class TruncationScheduleTest {
     Damage.truncatePartition(job.simulation, 0, checkpointedOffset);
   }
 
+  /** Leaves only the versions as evidence, as in the records of an earlier release. */
+  private void removeInputPositions() {
+    var topology = job.simulation.getTopology();
+    topology.listTasks().stream()
+        .filter(task -> task.kind() == TaskKind.SINK)
+        .forEach(
+            task -> job.simulation.getKafka().getResultLogs(topology, task).removeInputPositions());
+  }
+
   private void assertReadsWaitForSinkFailure() {
     job.assertKeyStaysUnavailable(15 * SECOND);
     assertThat(job.getState(job.sink)).isEqualTo(TaskState.FAILED);
@@ -681,6 +694,7 @@ class TruncationScheduleTest {
     job.simulation.runFor(SECOND);
     puts.forEach(held -> held.dropItems());
     Damage.truncatePartition(job.simulation, 0, startOffset + 2);
+    removeInputPositions();
   }
 
   private void assertSinkStaysStopped() {

@@ -61,6 +61,39 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 0)).isEmpty();
   }
 
+  /** Positions of 2 MB exceed the topic's {@code max.message.bytes}. */
+  @Test
+  void storesInputPositionsOnceInEachTransactionIfTheyFit() throws Exception {
+    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    long[] start = waitForResult(writer::initialize);
+    for (String positions : List.of("first", "", "x".repeat(2_000_000), "y".repeat(300))) {
+      ResultBatch batch = addRecords(new ResultBatch(), 0, List.of("a", "b"));
+      batch.setInputPositions(positions.getBytes(UTF_8));
+      KafkaFixture.<long[]>waitForResult(callback -> writer.commitBatch(batch, callback));
+    }
+    long[] end = commitValues(writer, 0, List.of("c"));
+
+    List<String> visited = new ArrayList<>();
+    ResultWriter.RecordVisitor visitor =
+        new ResultWriter.RecordVisitor() {
+          @Override
+          public void visitRecord(byte[] key, byte[] value) {
+            visited.add(new String(value, UTF_8));
+          }
+
+          @Override
+          public void visitInputPositions(byte[] inputPositions) {
+            visited.add(new String(inputPositions, UTF_8));
+          }
+        };
+    KafkaFixture.<Long>waitForResult(callback -> writer.scanRecords(start, end, visitor, callback));
+
+    assertThat(visited)
+        .containsExactly("a", "first", "b", "a", "b", "a", "b", "a", "y".repeat(300), "b", "c");
+    assertThat(fixture.consumeValues(topic, 0))
+        .containsExactly("a", "b", "a", "b", "a", "b", "a", "b", "c");
+  }
+
   @Test
   void fencesAPredecessorOnALaterIdThatNoLeaderKnows() throws Exception {
     JobTopology job = fixture.createResultJob(topic, 1, 1);

@@ -97,6 +97,18 @@ public final class ResultLogs {
         new ResultRecord(partitionIndex, endOffsets[partitionIndex]++, key, first.value()));
   }
 
+  /** Makes the committed records equal those of an earlier release. */
+  public void removeInputPositions() {
+    committedRecords.replaceAll(
+        record ->
+            new ResultRecord(
+                record.partitionIndex(),
+                record.offset(),
+                record.key(),
+                record.value(),
+                NO_POSITIONS));
+  }
+
   /** Shows all committed records to the listener again. */
   void replayRecords() {
     committedRecords.forEach(this::notifyListener);

@@ -1,0 +1,62 @@
+package dev.braid.systemtests.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Kafka loses published input while its tasks are down, so only the result topic shows it. */
+class InputTruncationIT extends CountingJobFixture {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--workers 1 --coordinators 1 --worker-memory 256m --worker-threads 1");
+
+  InputTruncationIT() {
+    super(CLUSTER);
+  }
+
+  /** The first restart of the broker loses nothing, and must stop no task. */
+  @Test
+  void sinkFindsALossThatNewEventsHaveReplaced() throws Exception {
+    submitJob(1);
+    publishEvents(2, 2);
+    publishEvents(1, 3);
+    restartBrokerWhileTasksAreDown(Files.size(findLog(job)), 1);
+    publishEvents(1, 5);
+    assertThat(client.getJob(job).path("failures")).isEmpty();
+
+    long keptBytes = Files.size(findLog(job));
+    publishEvents(3, 8);
+    restartBrokerWhileTasksAreDown(keptBytes, 4);
+
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(job).path("failures").toString())
+                .contains("up to offset 8, but Kafka has lost those records from offset 5 on"));
+    assertThat(topics.readLastValues(resultTopic).get("a")).contains("\"n\":8,");
+  }
+
+  private void publishEvents(int eventCount, int expectedCount) throws Exception {
+    sendKeys(Collections.nCopies(eventCount, "a"));
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(topics.readLastValues(resultTopic).get("a"))
+                .contains("\"n\":" + expectedCount + ","));
+  }
+
+  private void restartBrokerWhileTasksAreDown(long keptBytes, int newEventCount) throws Exception {
+    List<String> taskIds =
+        client.listTasks(job).stream()
+            .map(task -> task.id())
+            .filter(id -> !id.startsWith("sink"))
+            .toList();
+    taskIds.forEach(id -> client.restartTask(job, id, Duration.ofMinutes(5)));
+    truncateLog(job, keptBytes);
+    sendKeys(Collections.nCopies(newEventCount, "a"));
+    taskIds.forEach(id -> client.restartTask(job, id, Duration.ZERO));
+  }
+}
