@@ -335,7 +335,7 @@ These changed because a task [no longer crosses a gap of an earlier release](ski
 - `ownerKeepsTheFrozenSlotsOfAResetPartialTask` lets the owner checkpoint the reset before its first restart. `ownerThatHasNotSavedAResetLowersNoRead` has the other case.
 - `LostStateScheduleTest.ownerNeedsItsBackupAfterAStoredReset` requests a backup after the reset, since a backup of this release cannot precede the reset of an earlier one.
 - Tasks with different bases now get a loss each, so `StartFromStateTest.truncatedRecordsAreNamedAndTheirReplacementsCountOnce` expects two if only the owner is rolled back.
-- `ownerThatPrecedesItsStoredGapStops` later changed its expected cause from `STATE_PRECEDES_GAP` to `DELETED`, because the source's refusal now stops the owner.
+- `ownerThatPrecedesItsStoredGapStops` later changed its expected cause from `STATE_PRECEDES_GAP` to `DELETED`, because the source's refusal now stops the owner. A second reader (a model) found it as strict.
 - The mutation `r9-markers-of-a-gap-are-lost` has a new test, `restartedOwnerWaitsForTheSplitEventsOfAGapThatOmitsTheirMarkers`.
 
 A script in `reproductions/operator` whose repair is refused now continues as a new job. Each key must have all its events outside the named losses, and the new topic must

@@ -142,5 +142,8 @@ By calculation, a position takes about 7 bytes. At 3M events/s that is at most 2
 Only versions are compared in these cases, so new events can still hide a loss.
 
 - An earlier release wrote the records, or no record of the transaction had room for the header. The topic then has no other evidence.
-- Compaction has removed the record with the header, and no later header names its partition.
-- The header precedes the owner's checkpoint, whose cursor still trails the lost events, since they came in a partial task's row. Storing the positions in that checkpoint would find it, and was not built.
+- Compaction has removed the record with the header, and no later header names its partition. Repeating all positions in each header would narrow that, and reading the last header at a sink's start would close it.
+- An owner has the lost events in a partial task's row, and its own cursor still trails them. It keeps running, or its checkpoint follows the header, so no scan reads that header.
+  The fix is to report such a position to the source like a cursor, and to store it in the owner's checkpoint.
+
+Neither of the last two fixes was built.

@@ -3,22 +3,11 @@
 This page lists every known fault and unexplained failure until it is fixed. The [known issues](../docs/known-issues.md) have the
 triggers and tests of those that break a promise, and [`bugs/`](bugs) has their causes. [An audit](known-issues-audit.md) says why the others have no row.
 
-## Fixes that are set aside
-
-These are in the history, but not in the product, because they have passed neither the static checks nor the full CI. To restore one, revert the commit that the table names.
-The row numbers are those of [the audit](known-issues-audit.md#open).
-
-| Commit to revert | Content | Still needed |
-| --- | --- | --- |
-| "Set aside the fixes for the state of earlier releases" | Rows 10, 29 and 35, replays of stored gaps that hide no event, and the mutation of a gap's markers | Random seeds, the cost of row 35's comparison, and a second reader for the changed cause in `ownerThatPrecedesItsStoredGapStops` |
-| "Set aside the hot sets at backup cursors and three stricter checks" | Both listed cases of row 20, a proof for row 22, and strict checks of second loads, unrecorded losses and the margin | Tests on real processes, and a second reader for the proof. Row 20 keeps a case: 4,096 changes beside a lagging receiver. |
-
 ## Losses and wrong answers
 
-[Three of the 42 issues of release 0.4.1](known-issues-audit.md#open) have a fix left to try.
+[One of the 42 issues of release 0.4.1](known-issues-audit.md#open) has a fix left to try.
 
-- A [very old row of an unexpired window](bugs/future-window-row-deleted.md#why-the-rest-has-no-fix) is deleted and repeated while no coordinator runs its job.
-- A source does not keep the hot sets at its receivers' backups, so a restore can need the block before a cursor.
+- New events can hide a loss of input if [its position is compacted away, or known only from a slot](input-truncation.md#what-the-positions-leave).
 
 ## Decoding
 

@@ -62,3 +62,12 @@ A lagging receiver's replay derives the sets itself, so the source could keep th
 
 Every design either sends a block before its set is durable or waits, so it has one of those two histories. The first design would only shorten the time in which a deletion matters.
 All these histories need a receiver that replays within two blocks of Kafka's first record. There, a backup that was taken two blocks earlier fails under any design, and backups are 15 minutes apart.
+
+## The second reading
+
+A second reader (a model) rejected that proof. In a third design, frames carry the hot set of their block and the sample of the next, and each receiver stores them with its cursors.
+It does not wait, and the sets are durable together with the backup. Nor must the replay be close to Kafka's first record, since a later deletion can jump there.
+
+The case is still no loss that Braid causes. Under every design a restore has a first needed offset, and stops if Kafka has deleted it. Here that offset is up to 4,095 below the cursor.
+The retention margin and the committed group offsets include it, and the promises assume that Kafka keeps it. The third design would move it by two blocks, as a backup would that was taken a moment later,
+and would add a sample for each partition to every receiver's checkpoints.

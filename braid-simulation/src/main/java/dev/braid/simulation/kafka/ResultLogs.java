@@ -94,7 +94,8 @@ public final class ResultLogs {
     committedRecords.removeIf(hasKey);
     int partitionIndex = first.partitionIndex();
     committedRecords.add(
-        new ResultRecord(partitionIndex, endOffsets[partitionIndex]++, key, first.value()));
+        new ResultRecord(
+            partitionIndex, endOffsets[partitionIndex]++, key, first.value(), NO_POSITIONS));
   }
 
   /** Makes the committed records equal those of an earlier release. */
