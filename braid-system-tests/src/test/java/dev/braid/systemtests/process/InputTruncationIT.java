@@ -19,24 +19,33 @@ class InputTruncationIT extends CountingJobFixture {
     super(CLUSTER);
   }
 
-  /** The first restart of the broker loses nothing, and must stop no task. */
+  @Test
+  void restartOfTheBrokerWithoutALossStopsNoTask() throws Exception {
+    submitJob(1);
+    publishEvents(3, 3);
+
+    restartBrokerWhileTasksAreDown(Files.size(findLog(job)), 1);
+
+    publishEvents(1, 5);
+    assertThat(client.getJob(job).path("failures")).isEmpty();
+  }
+
+  /** If a periodic checkpoint happens to cover the lost records, the source finds the loss. */
   @Test
   void sinkFindsALossThatNewEventsHaveReplaced() throws Exception {
     submitJob(1);
-    publishEvents(2, 2);
-    publishEvents(1, 3);
-    restartBrokerWhileTasksAreDown(Files.size(findLog(job)), 1);
-    publishEvents(1, 5);
-    assertThat(client.getJob(job).path("failures")).isEmpty();
-
+    publishEvents(5, 5);
     long keptBytes = Files.size(findLog(job));
     publishEvents(3, 8);
+
     restartBrokerWhileTasksAreDown(keptBytes, 4);
 
     Polling.waitUntilAsserted(
         () ->
             assertThat(client.getJob(job).path("failures").toString())
-                .contains("up to offset 8, but Kafka has lost those records from offset 5 on"));
+                .containsAnyOf(
+                    "up to offset 8, but Kafka has lost those records from offset 5 on",
+                    "to offset 5 or lower, after it was read up to offset 8"));
     assertThat(topics.readLastValues(resultTopic).get("a")).contains("\"n\":8,");
   }
 
