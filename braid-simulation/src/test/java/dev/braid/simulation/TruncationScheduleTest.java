@@ -538,6 +538,22 @@ class TruncationScheduleTest {
     assertReadsWaitForSinkFailure();
   }
 
+  @Test
+  void sinkWritesNoRowUntilKafkaHasAnsweredItsLookup() {
+    loseEventsAfterCheckpoint(2, false);
+    job.produceKeyEvents(9);
+    var scans = job.holdKafkaRequests(job.sink, "scan");
+    job.runUntilHeld(scans);
+    var lookups = job.holdKafkaRequests(SOURCE, "listOffsets");
+    scans.releaseItems();
+
+    job.assertKeyStaysUnavailable(2 * SECOND);
+    assertThat(getLastResultVersion(job.key)).isEqualTo(7);
+
+    lookups.releaseItems();
+    assertReadsWaitForSinkFailure();
+  }
+
   /** The lost events have reached the owner only in a partial task's row. */
   @Test
   void newEventsHideNoLossOfSplitEvents() {
