@@ -439,6 +439,34 @@ paths:
         "409": { $ref: "#/components/responses/Error", description: The task waits for no upload. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/views/{view}/import:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+    put:
+      operationId: importRows
+      summary: Supply all imported rows of a view
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+      requestBody:
+        required: true
+        content: { text/csv: {}, application/jsonl: {} }
+      responses:
+        "200":
+          description: The rows are stored. The request may be repeated with the same body.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [view, row_count]
+                properties:
+                  view: { type: string }
+                  row_count: { type: integer }
+        "400": { $ref: "#/components/responses/Error", description: "A row is invalid, and nothing is stored." }
+        "409": { $ref: "#/components/responses/Error", description: "The job does not import the view, or the view has got other rows." }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/input-retention:
     parameters:
       - $ref: "#/components/parameters/job"

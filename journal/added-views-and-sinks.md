@@ -69,3 +69,14 @@ and that no later read has found live. It also exempted these owners from P3 and
 
 [docs/performance.md](../docs/performance.md#job-changes-and-exports) has them. The worst gap is the export: at 93,000 rows
 a second it is four times slower than an added sink, which uses the same scan. It has not been profiled.
+
+## Appended columns and commit intervals
+
+Neither changes stored state, so the update stores the new plan, and only the sink tasks concerned restart. A sink that adopted a shorter interval in place would still
+hold its committed frames until the old interval had passed.
+
+The first guess was that a derived column needs nothing else. But a restarted sink recognizes a written row by a hash of its JSON, so it would have written the
+same version again with the new column. The topic's record in the cluster state therefore keeps the view's first number of columns, and the hash covers only those and the version.
+Comparing versions alone was rejected, because the sinks of a job with an old gap rely on replacing a row that differs at an equal version.
+
+An import stores only 0 or 1 in the hidden counter of a nullable sum. So an imported view refuses a column that would reveal that counter, also in every job that starts from its state.

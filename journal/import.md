@@ -17,7 +17,7 @@ No new state, message or coordinator operation was needed, and every upload can 
 | The owners, from uploaded parts | Rejected without a prototype. 1,500 parts and 2,000 owners make 3 million ranged reads, each owner needs an external sort inside the deterministic core, and a repeated key shows only as a failed task. |
 | Rows as synthetic input | Rejected. A row is not an event, and the job would publish half of them. |
 | The command, which writes to the store | Rejected. It needs the store's credentials, and the job's unique name before the job exists. |
-| The command, which uploads over HTTP | Chosen. The price is that a client without the command has to produce Braid's storage format. |
+| The command, which uploads over HTTP | Chosen. For clients without the command, a coordinator runs the same code on one body of up to 16 MiB. A digest in the store keeps a second request from mixing in other rows. |
 
 The job is submitted *before* the files are read, because only the cluster knows the parallelism and the user-defined functions. The alternative, a sort by hash alone
 that is split by owner later, needs one open segment for each owner. A bad file therefore costs a job that is created and deleted.

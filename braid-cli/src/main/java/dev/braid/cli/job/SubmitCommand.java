@@ -50,7 +50,8 @@ public final class SubmitCommand implements Runnable {
 
   @Option(
       names = "--update",
-      description = "Apply the file's new views, sinks and Kafka addresses to the running job.")
+      description =
+          "Apply the file's new views, sinks, derived columns, commit intervals and Kafka addresses to the running job.")
   private boolean isUpdate;
 
   @Override

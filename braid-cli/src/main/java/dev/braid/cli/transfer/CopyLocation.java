@@ -14,6 +14,7 @@ import dev.braid.core.transfer.CopyIndex;
 import dev.braid.core.transfer.CopyReader;
 import dev.braid.core.transfer.CopyStore;
 import dev.braid.core.transfer.CopyWriter;
+import dev.braid.server.imports.ParallelActions;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
 import java.net.URI;

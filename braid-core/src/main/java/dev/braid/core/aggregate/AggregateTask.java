@@ -180,6 +180,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     deltas.handlePlacement();
     slots.applyResets(context.getTopology().repairs());
     partialInput.handlePlacement();
+    Arrays.stream(outputs).forEach(SinkOutput::adoptCommitInterval);
     if (lacksSinkOutput()) {
       sinkAdditionNanos = Math.min(sinkAdditionNanos, context.getNanos());
     }

@@ -85,7 +85,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private final @Nullable SinkFill fill;
   private final PoolAccount memory;
   private final int maxFrameBytes;
-  private final long stallTimeoutNanos;
+  private long stallTimeoutNanos;
   private final @Nullable WindowExpiry expiry;
 
   /**
@@ -140,13 +140,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.spilledRows =
         new SpilledRows(
             store, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
-    int commitIntervalMillis =
-        context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
-    sender.setLongCommitInterval(commitIntervalMillis > MAX_SHORT_COMMIT_INTERVAL_MILLIS);
-    this.stallTimeoutNanos =
-        2
-            * (context.getSettings().statusIntervalNanos()
-                + TimeUnit.MILLISECONDS.toNanos(commitIntervalMillis));
+    adoptCommitInterval();
     this.settledRanges = new SettledRanges[sender.getEdgeCount()];
     Arrays.setAll(settledRanges, edge -> new SettledRanges(OffsetRanges.NONE));
     ResultTopic topic = context.getTopology().results().get(sink);
@@ -166,6 +160,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
             ? new SinkFill(store, ownedRows, this::addChangedRow, metadata.map(StoredSink::fill))
             : null;
     updateSpillHold();
+  }
+
+  /** Takes the interval of the current topology. */
+  void adoptCommitInterval() {
+    int commitIntervalMillis =
+        context.getTopology().plan().sinks().get(sink).commitIntervalMillis();
+    sender.setLongCommitInterval(commitIntervalMillis > MAX_SHORT_COMMIT_INTERVAL_MILLIS);
+    stallTimeoutNanos =
+        2
+            * (context.getSettings().statusIntervalNanos()
+                + TimeUnit.MILLISECONDS.toNanos(commitIntervalMillis));
   }
 
   /** Declares whether the owner publishes while some keys still wait for a snapshot (R7). */

@@ -207,7 +207,7 @@ public record DerivedSubmission(
             JobOrigin.State.COPYING,
             List.of(),
             copiedFindings == null ? JobOrigin.Kind.JOB : JobOrigin.Kind.COPY,
-            List.of()),
+            job.origin() == null ? List.of() : job.origin().importedViews()),
         file);
   }
 

@@ -135,7 +135,10 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
       throw createRefusal(job, subject + " is missing, and cannot be removed");
     }
     if (!submitted.equals(stored)) {
-      throw createRefusal(job, subject + " has changed, but a new definition needs a new name");
+      throw createRefusal(
+          job,
+          subject
+              + " has changed, but a new definition needs a new name. An update can only change commit_interval_ms, and append columns that need no new aggregate");
     }
   }
 

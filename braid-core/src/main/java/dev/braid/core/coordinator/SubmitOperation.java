@@ -129,15 +129,19 @@ final class SubmitOperation implements Operation<JobTopology> {
             .sum();
     // An earlier release may have stored more, and its jobs can still change their addresses.
     JobState stored = state.findJob(job.id());
-    boolean addsViews =
-        stored == null || job.plan().views().size() > stored.getTopology().plan().views().size();
-    if (addsViews && ownBytes + otherBytes > MAX_DEFINITION_BYTES) {
+    boolean addsColumns = stored == null || countColumns(job) > countColumns(stored.getTopology());
+    if (addsColumns && ownBytes + otherBytes > MAX_DEFINITION_BYTES) {
       throw new OperationException(
           Reason.CONFLICT,
           "the compiled job has %d bytes and the other jobs have %d, but the cluster's limit is %d; cancel one with delete_state"
               .formatted(ownBytes, otherBytes, MAX_DEFINITION_BYTES));
     }
     return definition;
+  }
+
+  /** Each view also has its version. */
+  private static int countColumns(JobTopology job) {
+    return job.plan().views().stream().mapToInt(view -> 1 + view.outputColumns().size()).sum();
   }
 
   private static void checkFileBytes(ClusterState state, JobTopology job) {

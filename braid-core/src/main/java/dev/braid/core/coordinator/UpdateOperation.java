@@ -11,8 +11,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds views and sinks to a running job, and stores new Kafka addresses. It succeeds without a
- * write if the job has them already.
+ * Adds views and sinks to a running job, and stores new Kafka addresses and {@link OutputChanges}.
+ * It succeeds without a write if the job has them already.
  */
 final class UpdateOperation implements Operation<JobTopology> {
   private static final long NOT_STORED = -1;
@@ -55,10 +55,12 @@ final class UpdateOperation implements Operation<JobTopology> {
 
   /** Returns false if {@code job} has the update already. */
   private boolean draftUpdate(JobState job, ClusterState state, StateDraft draft) {
-    PlanChange change = PlanChange.comparePlans(job.getTopology(), update.plan());
-    JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), update.plan());
+    JobTopology extended = OutputChanges.adoptOutputs(job.getTopology(), update.plan());
+    PlanChange change = PlanChange.comparePlans(extended, update.plan());
+    JobTopology moved = KafkaAddresses.adoptAddresses(extended, update.plan());
     if (change.isEmpty()
         && KafkaAddresses.haveSameAddresses(moved, job.getTopology())
+        && OutputChanges.haveSameOutputs(extended.plan(), job.getTopology().plan())
         && !replacesFile(job.getTopology())) {
       return false;
     }

@@ -9,12 +9,14 @@ import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.ReusedEpochException;
@@ -146,6 +148,9 @@ final class TaskRunner {
     }
     if (!getKafkaAddress(newPlacement).equals(getKafkaAddress(placement))) {
       restart(0, "its bootstrap_servers have changed");
+    }
+    if (hasOtherOutput(newPlacement.getTopology())) {
+      restart(0, "its commit_interval_ms or its view's columns have changed");
     }
     if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
@@ -590,6 +595,19 @@ final class TaskRunner {
       case SINK -> plan.sinks().get(assignment.task().stage()).bootstrapServers();
       case PARTIAL, AGGREGATE -> "";
     };
+  }
+
+  /** Returns whether this is a sink task that {@code job} gives another interval or format. */
+  private boolean hasOtherOutput(JobTopology job) {
+    if (assignment.task().kind() != TaskKind.SINK) {
+      return false;
+    }
+    JobPlan plan = placement.getTopology().plan();
+    SinkPlan sink = plan.sinks().get(assignment.task().stage());
+    return sink.commitIntervalMillis()
+            != job.plan().sinks().get(assignment.task().stage()).commitIntervalMillis()
+        || plan.views().get(sink.view()).outputColumns().size()
+            != job.plan().views().get(sink.view()).outputColumns().size();
   }
 
   private int countRebuilds(JobPlacement job) {

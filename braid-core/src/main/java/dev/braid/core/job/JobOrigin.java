@@ -18,7 +18,7 @@ import java.util.Objects;
  *     topics are the original's
  * @param findings what the original's tasks had found, until the start is planned
  * @param losses what the new job lacks, once the start is planned
- * @param importedViews the indexes of the views that start with imported rows
+ * @param importedViews the indexes of the views whose rows were imported, here or in an original
  */
 public record JobOrigin(
     String name,

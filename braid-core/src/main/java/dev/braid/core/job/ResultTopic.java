@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     topic's retention, or 0. It is empty before the first such deletion.
  * @param takeoverOffsets each partition's end, as a job offset, when this cluster last took the
  *     topic from another one, which may have written other rows. It is empty before a takeover.
+ * @param comparedColumnCount the number of columns that every record of the topic has, if the view
+ *     has gained others since, or else 0
  */
 public record ResultTopic(
     String topicId,
@@ -41,10 +43,11 @@ public record ResultTopic(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Long> prematureDeletionOffsets,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Long> takeoverOffsets) {
+        List<Long> takeoverOffsets,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int comparedColumnCount) {
   /** Creates a topic without an owner. */
   public ResultTopic(String topicId, List<Long> startOffsets, int taskCount) {
-    this(topicId, startOffsets, taskCount, null, List.of(), null, null, List.of(), List.of());
+    this(topicId, startOffsets, taskCount, null, List.of(), null, null, List.of(), List.of(), 0);
   }
 
   public ResultTopic withOwnerStorage(String storage) {
@@ -57,7 +60,8 @@ public record ResultTopic(
         clusterId,
         transactionalIdSuffix,
         prematureDeletionOffsets,
-        takeoverOffsets);
+        takeoverOffsets,
+        comparedColumnCount);
   }
 
   public ResultTopic withRewrittenOffsets(List<Long> logStartOffsets) {
@@ -70,7 +74,8 @@ public record ResultTopic(
         clusterId,
         transactionalIdSuffix,
         prematureDeletionOffsets,
-        takeoverOffsets);
+        takeoverOffsets,
+        comparedColumnCount);
   }
 
   public ResultTopic withClusterId(@Nullable String id) {
@@ -83,7 +88,8 @@ public record ResultTopic(
         id,
         transactionalIdSuffix,
         prematureDeletionOffsets,
-        takeoverOffsets);
+        takeoverOffsets,
+        comparedColumnCount);
   }
 
   public ResultTopic withTransactionalIdSuffix(@Nullable String suffix) {
@@ -96,7 +102,8 @@ public record ResultTopic(
         clusterId,
         suffix,
         prematureDeletionOffsets,
-        takeoverOffsets);
+        takeoverOffsets,
+        comparedColumnCount);
   }
 
   /**
@@ -118,7 +125,8 @@ public record ResultTopic(
         clusterId,
         transactionalIdSuffix,
         List.copyOf(offsets),
-        takeoverOffsets);
+        takeoverOffsets,
+        comparedColumnCount);
   }
 
   /**
@@ -134,7 +142,23 @@ public record ResultTopic(
         clusterId,
         transactionalIdSuffix,
         prematureDeletionOffsets,
-        endOffsets.stream().map(offset -> JobOffsets.fromKafkaOffset(generation, offset)).toList());
+        endOffsets.stream().map(offset -> JobOffsets.fromKafkaOffset(generation, offset)).toList(),
+        comparedColumnCount);
+  }
+
+  /** Records that the view, which has had {@code columnCount} columns, gains further ones. */
+  public ResultTopic withAppendedColumns(int columnCount) {
+    return new ResultTopic(
+        topicId,
+        startOffsets,
+        taskCount,
+        ownerStorage,
+        rewrittenOffsets,
+        clusterId,
+        transactionalIdSuffix,
+        prematureDeletionOffsets,
+        takeoverOffsets,
+        comparedColumnCount == 0 ? columnCount : comparedColumnCount);
   }
 
   /**

@@ -26,6 +26,10 @@ public record SinkPlan(
     return new SinkPlan(name, view, servers, topic, commitIntervalMillis, addedLater);
   }
 
+  public SinkPlan withCommitInterval(int intervalMillis) {
+    return new SinkPlan(name, view, bootstrapServers, topic, intervalMillis, addedLater);
+  }
+
   public SinkPlan withView(int newView, boolean isAddedLater) {
     return new SinkPlan(name, newView, bootstrapServers, topic, commitIntervalMillis, isAddedLater);
   }

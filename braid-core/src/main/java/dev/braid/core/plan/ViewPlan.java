@@ -81,6 +81,11 @@ public record ViewPlan(
     return languageVersion <= 0;
   }
 
+  public ViewPlan withOutputColumns(List<OutputColumn> newColumns) {
+    return new ViewPlan(
+        name, layout, filter, keyColumns, aggregates, newColumns, window, languageVersion, unnests);
+  }
+
   public ViewPlan withLanguageVersion(int newVersion) {
     return new ViewPlan(
         name, layout, filter, keyColumns, aggregates, outputColumns, window, newVersion, unnests);

@@ -12,7 +12,6 @@ import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
-import dev.braid.state.table.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +40,7 @@ final class ResultEncoder {
   private final int[] partitions;
 
   private final RowFormatter formatter;
+  private final int comparedColumnCount;
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
 
@@ -56,6 +56,7 @@ final class ResultEncoder {
     this.layout = view.layout();
     this.router = new KeyRouter(topology);
     this.formatter = new RowFormatter(view);
+    this.comparedColumnCount = topology.results().get(sink).comparedColumnCount();
   }
 
   /**
@@ -84,7 +85,7 @@ final class ResultEncoder {
             json.writeByte('{');
             formatter.writeFields(key, offset, length, row, blobs, json);
             json.writeByte('}');
-            long valueHash = KeyHash.hashKey(json.getArray(), 0, json.size());
+            long valueHash = ValueHash.hashValue(json.getArray(), json.size(), comparedColumnCount);
             long version = row[RowLayout.VERSION];
             if (written != null && version < written.version()) {
               hasLowerVersion[0] = true;

@@ -17,7 +17,6 @@ import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
-import dev.braid.state.table.KeyHash;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,6 +62,7 @@ final class TopicScan {
 
   private final TaskContext context;
   private final KeyRouter router;
+  private final int comparedColumnCount;
   private final PoolAccount memory;
   private final ResultWriter writer;
   private final LongAdder scanStepCount;
@@ -94,6 +94,8 @@ final class TopicScan {
     String taskPrefix = context.getTopology().getStoragePrefix(context.getId());
     this.context = context;
     this.router = context.getRouter();
+    this.comparedColumnCount =
+        context.getTopology().results().get(context.getId().stage()).comparedColumnCount();
     this.memory = resources.memory();
     this.writer = resources.writer();
     this.scanStepCount = resources.scanStepCount();
@@ -295,7 +297,7 @@ final class TopicScan {
           key,
           0,
           key.length,
-          KeyHash.hashKey(value, 0, value.length),
+          ValueHash.hashValue(value, value.length, comparedColumnCount),
           isOwnRange ? RowFormatter.parseVersion(value) : 0);
     }
   }

@@ -12,6 +12,7 @@ import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.coordinator.KafkaAddresses;
 import dev.braid.core.coordinator.OperationException;
+import dev.braid.core.coordinator.OutputChanges;
 import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.health.ExternalService;
@@ -253,7 +254,8 @@ final class JobSubmitter {
   private JobUpdate prepareUpdate(JobTopology job, SubmitRequest request, ClusterSnapshot cluster)
       throws TopicException {
     checkParallelism(request, job);
-    PlanChange change = PlanChange.comparePlans(job, request.plan());
+    PlanChange change =
+        PlanChange.comparePlans(OutputChanges.adoptOutputs(job, request.plan()), request.plan());
     StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
     List<Long> startOffsets = List.of();
     JobTopology grown = job;

@@ -76,6 +76,10 @@ final class Routes {
       Route.ofCommand(PUT, "/v1/jobs/{job}/tasks/{task}/objects/{object}")
           .withParameters(INSTANCE, "base")
           .withBinaryBody();
+  static final Route IMPORT_ROWS =
+      Route.ofCommand(PUT, "/v1/jobs/{job}/views/{view}/import")
+          .withParameters(INSTANCE)
+          .withBinaryBody();
   static final Route FIND_INPUT_RETENTION =
       Route.ofAdminQuery(POST, "/v1/jobs/{job}/input-retention")
           .withBodyFields("offsets")
@@ -128,6 +132,7 @@ final class Routes {
           GET_DEFINITION,
           GET_BACKUP_OBJECT,
           PUT_BASE_OBJECT,
+          IMPORT_ROWS,
           FIND_INPUT_RETENTION,
           REPAIR_JOB,
           GET_CLUSTER,

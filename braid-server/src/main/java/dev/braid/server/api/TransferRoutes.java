@@ -58,17 +58,17 @@ public final class TransferRoutes {
   private final CoordinatorAccess access;
   private final ObjectStore store;
   private final TopicAdministrator topics;
-  private final Executor kafkaExecutor;
+  private final Executor blockingExecutor;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TRANSFERS);
 
-  /** {@code kafkaExecutor} runs the blocking calls to Kafka. */
+  /** {@code blockingExecutor} runs the calls to Kafka, and imports. */
   public TransferRoutes(
       CoordinatorAccess access,
       ObjectStore store,
       TopicAdministrator topics,
-      Executor kafkaExecutor) {
+      Executor blockingExecutor) {
     this.topics = topics;
-    this.kafkaExecutor = kafkaExecutor;
+    this.blockingExecutor = blockingExecutor;
     this.access = access;
     this.store = store;
   }
@@ -79,6 +79,8 @@ public final class TransferRoutes {
     router.addRoute(
         Routes.GET_BACKUP_OBJECT, request -> runTransfer(request, this::getBackupObject));
     router.addRoute(Routes.PUT_BASE_OBJECT, request -> runTransfer(request, this::putBaseObject));
+    BodyImport bodyImport = new BodyImport(store, blockingExecutor);
+    router.addRoute(Routes.IMPORT_ROWS, request -> runTransfer(request, bodyImport::importRows));
     router.addRoute(
         Routes.FIND_INPUT_RETENTION, request -> runTransfer(request, this::findInputRetention));
   }
@@ -164,7 +166,7 @@ public final class TransferRoutes {
         offset ->
             offsets.add(Request.parseLong("an offset", offset.toString(), 0, Long.MAX_VALUE)));
     return CompletableFuture.supplyAsync(
-        () -> Response.ofJson(describeRetention(job, offsets)), kafkaExecutor);
+        () -> Response.ofJson(describeRetention(job, offsets)), blockingExecutor);
   }
 
   private RetentionReply describeRetention(JobTopology job, List<Long> offsets) {
@@ -236,7 +238,7 @@ public final class TransferRoutes {
                     "'%.200s' is not the name of a checkpoint or a segment".formatted(text)));
   }
 
-  private static <T> CompletableFuture<T> callStore(Consumer<Callback<T>> request) {
+  static <T> CompletableFuture<T> callStore(Consumer<Callback<T>> request) {
     CompletableFuture<T> result = new CompletableFuture<>();
     request.accept(
         Callback.of(

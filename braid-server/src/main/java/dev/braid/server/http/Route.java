@@ -17,7 +17,7 @@ import java.util.Set;
  * @param requiredAccess the lowest level that may use the route
  * @param parameterNames the query parameters that the route accepts
  * @param fieldNames the fields that the route accepts in its body
- * @param hasBinaryBody whether the body is not JSON
+ * @param hasBinaryBody whether the body is something other than one JSON object
  */
 public record Route(
     HttpMethod method,

@@ -1,4 +1,4 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;

@@ -1,8 +1,6 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.cli.CommandException;
-import dev.braid.cli.Progress;
 import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -14,73 +12,74 @@ import dev.braid.core.transfer.ImportedBase;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.SortedRunWriter;
 import dev.braid.state.table.KeyHash;
-import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts one file into the base checkpoints of a view's owners. */
-final class ViewImport {
-  private static final int MAX_THREAD_COUNT = 8;
+public final class ViewImport {
+
   private static final int BATCH_ROW_COUNT = 1024;
   private static final int BATCH_TEXT_LENGTH = 1 << 20;
   private static final int SEGMENT_BYTES = 2 << 20;
-  private static final int MAX_BUFFER_BYTES = 16 << 20;
-  private static final int BUFFERS_PER_THREAD = 16;
 
   /** Takes the segments of the owners, on several threads. */
-  interface SegmentConsumer {
+  public interface SegmentConsumer {
     void putSegment(TaskId owner, ObjectName name, byte[] content);
   }
 
   private final JobTopology job;
   private final int view;
-  private final Path path;
-  private final Progress progress;
+  private final String fileName;
+  private final Consumer<Supplier<String>> onProgress;
   private final ImportedRowParser parser;
   private final RowErrors errors;
-  private final int threadCount =
-      Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+  private final int threadCount;
   private final AtomicLong rowCount = new AtomicLong();
   private boolean isAtEnd;
 
-  ViewImport(JobTopology job, int view, Path path, Progress progress) {
+  /** Messages call the input {@code fileName}. {@code onProgress} runs on any thread. */
+  public ViewImport(
+      JobTopology job,
+      int view,
+      String fileName,
+      int threadCount,
+      Consumer<Supplier<String>> onProgress) {
     this.job = job;
     this.view = view;
-    this.path = path;
-    this.progress = progress;
+    this.fileName = fileName;
+    this.threadCount = threadCount;
+    this.onProgress = onProgress;
     parser = new ImportedRowParser(job.plan().views().get(view), job.plan().source());
-    errors = new RowErrors(path);
+    errors = new RowErrors(fileName);
   }
 
-  long getRowCount() {
+  public long getRowCount() {
     return rowCount.get();
   }
 
-  /** Returns each owner's checkpoint object, or throws {@link CommandException}. */
-  Map<TaskId, byte[]> buildBases(SegmentConsumer segments) {
-    return buildBases(
-        segments,
-        (int)
-            Math.min(
-                MAX_BUFFER_BYTES,
-                Runtime.getRuntime().maxMemory() / threadCount / BUFFERS_PER_THREAD));
-  }
-
-  Map<TaskId, byte[]> buildBases(SegmentConsumer segments, int bufferBytes) {
+  /**
+   * Returns each owner's checkpoint object. Each thread takes up to about four times {@code
+   * bufferBytes}.
+   *
+   * @throws ImportException if a row is invalid
+   * @throws UncheckedIOException if {@code input} or the temporary file fails
+   */
+  public Map<TaskId, byte[]> buildBases(
+      InputStream input, SegmentConsumer segments, int bufferBytes) {
     int ownerCount = job.parallelism().aggregateCount();
     Map<TaskId, byte[]> bases = new ConcurrentHashMap<>();
-    try (InputStream input = new FileInputStream(path.toFile());
-        SortedChunks chunks = new SortedChunks(ownerCount, bufferBytes)) {
+    try (SortedChunks chunks = new SortedChunks(ownerCount, bufferBytes)) {
       RowReader reader = RowReader.openReader(input, parser);
       ParallelActions.runActions(
           Stream.generate(() -> chunks.new Buffer()).limit(threadCount).toList(),
@@ -94,16 +93,13 @@ final class ViewImport {
           threadCount,
           owner -> {
             bases.put(owner, buildBase(chunks, owner, segments));
-            progress.maybePrint(
-                () -> "Uploading %s: %d of %d tasks".formatted(path, bases.size(), ownerCount));
+            onProgress.accept(
+                () -> "Uploading %s: %d of %d tasks".formatted(fileName, bases.size(), ownerCount));
           });
     } catch (RowReader.MalformedFileException malformed) {
       errors.addError(malformed.lineNumber, String.valueOf(malformed.getMessage()));
-    } catch (IOException | UncheckedIOException e) {
-      throw new CommandException(
-          "cannot import %s, which is sorted in java.io.tmpdir (%s): %s"
-              .formatted(path, System.getProperty("java.io.tmpdir"), e),
-          e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     errors.checkEmpty();
     return bases;
@@ -131,7 +127,7 @@ final class ViewImport {
           }
         }
         long totalCount = rowCount.addAndGet(batch.size());
-        progress.maybePrint(() -> "Reading %s: %d rows".formatted(path, totalCount));
+        onProgress.accept(() -> "Reading %s: %d rows".formatted(fileName, totalCount));
       }
       buffer.writeChunk();
     } catch (IOException e) {

@@ -1,4 +1,4 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the parts of a transfer on a few threads. */
-final class ParallelActions {
+public final class ParallelActions {
   private ParallelActions() {}
 
   /** Returns once all threads have ended. After a failure, no further item is started. */
-  static <T> void runActions(List<T> items, int threadCount, Consumer<T> action) {
+  public static <T> void runActions(List<T> items, int threadCount, Consumer<T> action) {
     AtomicInteger nextIndex = new AtomicInteger();
     AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
     Runnable loop =

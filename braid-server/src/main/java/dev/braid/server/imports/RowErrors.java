@@ -1,7 +1,5 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
-import dev.braid.cli.CommandException;
-import java.nio.file.Path;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -9,11 +7,11 @@ import java.util.TreeMap;
 final class RowErrors {
   private static final int MAX_LISTED_COUNT = 20;
 
-  private final Path file;
+  private final String file;
   private final NavigableMap<Long, String> messagesByLine = new TreeMap<>();
   private long errorCount;
 
-  RowErrors(Path file) {
+  RowErrors(String file) {
     this.file = file;
   }
 
@@ -30,13 +28,13 @@ final class RowErrors {
     return errorCount > MAX_LISTED_COUNT;
   }
 
-  /** Throws {@link CommandException} with the errors, if there are any. */
+  /** Throws {@link ImportException} with the errors, if there are any. */
   synchronized void checkEmpty() {
     if (errorCount > 0) {
       StringBuilder text = new StringBuilder("nothing was imported, because of these rows:");
       messagesByLine.forEach(
           (line, message) -> text.append("%n  %s:%d: %s".formatted(file, line, message)));
-      throw new CommandException(text + (isFull() ? "\n  and more" : ""));
+      throw new ImportException(text + (isFull() ? "\n  and more" : ""));
     }
   }
 }

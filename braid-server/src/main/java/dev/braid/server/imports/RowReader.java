@@ -1,4 +1,4 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import dev.braid.core.record.ImportedRowParser;
 import java.io.BufferedInputStream;

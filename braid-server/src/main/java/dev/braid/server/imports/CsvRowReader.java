@@ -1,4 +1,4 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import dev.braid.cli.pollenfeed.Row;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;

@@ -1,10 +1,9 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import dev.braid.cli.pollenfeed.Row;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;

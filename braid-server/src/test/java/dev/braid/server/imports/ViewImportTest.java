@@ -1,12 +1,10 @@
-package dev.braid.cli.transfer;
+package dev.braid.server.imports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.cli.CommandException;
-import dev.braid.cli.Progress;
 import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
@@ -24,12 +22,9 @@ import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SortedRunWriter;
 import dev.braid.state.table.Blobs;
-import java.io.PrintWriter;
-import java.io.Writer;
+import java.io.ByteArrayInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +32,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,8 +41,6 @@ class ViewImportTest {
   private static final String COUNTERS =
       "SELECT k, COUNT(*) FILTER (WHERE n > 0) AS clicks, COALESCE(SUM(n), 0) AS total FROM s GROUP BY k";
   private static final String HEADER = "k,clicks,total,version\n";
-
-  @TempDir Path directory;
 
   @ParameterizedTest
   @ValueSource(
@@ -114,7 +106,7 @@ class ViewImportTest {
             () ->
                 importRows(
                     COUNTERS, HEADER + "a,1,1,1\n\n\"two\nlines\",1,1,1\n" + row + "\nz,1,1,1\n"))
-        .isInstanceOf(CommandException.class)
+        .isInstanceOf(ImportException.class)
         .hasMessageContaining("rows:6: " + expectedMessage)
         .hasMessageNotContaining("rows:7");
   }
@@ -231,13 +223,11 @@ class ViewImportTest {
             List.of());
     Map<List<Object>, byte[]> objects = new ConcurrentHashMap<>();
     Map<TaskId, byte[]> bases =
-        new ViewImport(
-                job,
-                0,
-                Files.write(directory.resolve("rows"), content),
-                new Progress(new PrintWriter(Writer.nullWriter())))
+        new ViewImport(job, 0, "rows", 3, progress -> {})
             .buildBases(
-                (owner, name, segment) -> objects.put(List.of(owner, name), segment), 8 << 10);
+                new ByteArrayInputStream(content),
+                (owner, name, segment) -> objects.put(List.of(owner, name), segment),
+                8 << 10);
     List<String> rows = new ArrayList<>();
     bases.forEach(
         (owner, base) -> {

@@ -1,0 +1,93 @@
+package dev.braid.core.coordinator;
+
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.OutputColumn;
+import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.ImportedColumns;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The changes of an update that leave all state as it is: a sink's commit interval, and columns
+ * that are appended to a view and derive from its stored aggregates.
+ */
+public final class OutputChanges {
+  private OutputChanges() {}
+
+  /**
+   * Returns {@code job} with those changes of {@code plan}. {@link PlanChange} refuses all others.
+   *
+   * @throws OperationException if an appended column needs a count that an import has not supplied
+   */
+  public static JobTopology adoptOutputs(JobTopology job, JobPlan plan) {
+    JobPlan stored = job.plan();
+    List<ViewPlan> views = new ArrayList<>(stored.views());
+    for (int index = 0; index < views.size(); index++) {
+      for (ViewPlan submitted : plan.views()) {
+        if (appendsColumns(views.get(index), submitted)) {
+          checkImportedCounts(job, index, submitted);
+          views.set(index, submitted);
+        }
+      }
+    }
+    List<SinkPlan> sinks = new ArrayList<>(stored.sinks());
+    List<ResultTopic> results = new ArrayList<>(job.results());
+    for (int index = 0; index < sinks.size(); index++) {
+      SinkPlan sink = sinks.get(index);
+      for (SinkPlan submitted : plan.sinks()) {
+        if (submitted.name().equals(sink.name())) {
+          sinks.set(index, sink.withCommitInterval(submitted.commitIntervalMillis()));
+        }
+      }
+      int columnCount = stored.views().get(sink.view()).outputColumns().size();
+      if (views.get(sink.view()).outputColumns().size() > columnCount) {
+        results.set(index, results.get(index).withAppendedColumns(columnCount));
+      }
+    }
+    return job.withStages(
+        new JobPlan(stored.source(), List.copyOf(views), List.copyOf(sinks)),
+        job.input().startOffsets(),
+        List.copyOf(results),
+        job.addedGroups());
+  }
+
+  static boolean haveSameOutputs(JobPlan first, JobPlan second) {
+    return first.views().equals(second.views()) && first.sinks().equals(second.sinks());
+  }
+
+  private static boolean appendsColumns(ViewPlan stored, ViewPlan submitted) {
+    int storedCount = stored.outputColumns().size();
+    return submitted.outputColumns().size() > storedCount
+        && submitted
+            .withOutputColumns(submitted.outputColumns().subList(0, storedCount))
+            .equals(stored);
+  }
+
+  /** An import sets the counter of a nullable sum only to 0 or 1, unless that is a column. */
+  private static void checkImportedCounts(JobTopology job, int view, ViewPlan submitted) {
+    if (job.origin() == null || !job.origin().importedViews().contains(view)) {
+      return;
+    }
+    Set<Expression.RowValue> known =
+        new HashSet<>(
+            Set.of(new Expression.RowValue(Expression.RowValue.Part.COUNT, RowLayout.VERSION)));
+    for (OutputColumn column : job.plan().views().get(view).outputColumns()) {
+      known.addAll(ImportedColumns.listInputs(submitted.layout(), column));
+    }
+    for (OutputColumn column : submitted.outputColumns()) {
+      if (!known.containsAll(ImportedColumns.listInputs(submitted.layout(), column))) {
+        throw new OperationException(
+            OperationException.Reason.CONFLICT,
+            "column '%s' needs a COUNT that the imported rows of view '%s' did not have"
+                .formatted(column.name(), submitted.name()));
+      }
+    }
+  }
+}
