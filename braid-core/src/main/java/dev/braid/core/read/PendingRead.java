@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The results that one read has so far, and its timers. */
 final class PendingRead {
@@ -49,6 +50,7 @@ final class PendingRead {
   private int unavailableCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long retryNanos;
+  private long progressNanos;
   private int remainingInboxPassCount = INBOX_PASS_COUNT;
 
   PendingRead(
@@ -58,6 +60,7 @@ final class PendingRead {
     this.onResults = onResults;
     this.results = new ReadResult[request.keys().size()];
     this.startNanos = nowNanos;
+    this.progressNanos = nowNanos;
     this.unavailableCount = results.length;
     Arrays.fill(results, ReadResult.UNAVAILABLE);
   }
@@ -87,6 +90,7 @@ final class PendingRead {
         results[index] = result;
         unavailableCount--;
         backoffNanos = MIN_BACKOFF_NANOS;
+        progressNanos = nowNanos;
       }
     }
     if (removeQuery(owner, reply) && queriesByOwner.isEmpty()) {
@@ -95,6 +99,17 @@ final class PendingRead {
       retryNanos = nowNanos + backoffNanos;
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
+  }
+
+  /**
+   * Returns whether the read has got no result for {@link #REPLY_TIMEOUT_NANOS}, and is not queued
+   * behind other reads at an owner that {@code isOwnerAnswering}.
+   */
+  boolean isStalled(long nowNanos, Predicate<TaskId> isOwnerAnswering) {
+    return nowNanos - progressNanos >= REPLY_TIMEOUT_NANOS
+        && !mayHaveQueuedReply()
+        && queriesByOwner.keySet().stream()
+            .noneMatch(owner -> !responsiveOwners.contains(owner) && isOwnerAnswering.test(owner));
   }
 
   /** A read does not hold large rows while it waits for a job that has stopped. */
@@ -117,7 +132,7 @@ final class PendingRead {
 
   /** Returns when the read ends, which is in the past once it can take no further result. */
   long getEndNanos() {
-    if (unavailableCount == 0 || endsEarly || request.isEvicted().getAsBoolean()) {
+    if (unavailableCount == 0 || endsEarly || request.eviction().isRequested()) {
       return startNanos;
     }
     if (mayHaveQueuedReply()) {

@@ -1,7 +1,6 @@
 package dev.braid.core.read;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /**
  * A read of several keys of one view.
@@ -10,7 +9,6 @@ import java.util.function.BooleanSupplier;
  * @param keys encoded keys, which may repeat
  * @param hasWindowSubsets whether {@code keys} are {@link WindowSubsets}
  * @param minimumVersion a row below this version counts as unavailable
- * @param isEvicted ends the read before its timeout, within one retry interval
  */
 public record ReadRequest(
     int jobId,
@@ -19,7 +17,7 @@ public record ReadRequest(
     boolean hasWindowSubsets,
     long minimumVersion,
     long timeoutNanos,
-    BooleanSupplier isEvicted) {
+    ReadEviction eviction) {
   public ReadRequest(
       int jobId, int view, List<byte[]> keys, long minimumVersion, long timeoutNanos) {
     this(jobId, view, keys, false, minimumVersion, timeoutNanos, () -> false);

@@ -13,6 +13,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ public final class ReadRouter {
 
   private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  /** An owner that has answered no read of this event loop for this long is silent, not busy. */
+  private static final long OWNER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Clock clock;
   private final RandomGenerator random;
   private final int maxDirectWorkerCount;
@@ -58,6 +63,7 @@ public final class ReadRouter {
   /** Only a view that is read pays for a change of the placement. */
   private final LongOpenHashSet viewsWithCurrentRelays = new LongOpenHashSet();
 
+  private final Long2LongOpenHashMap replyNanosByOwner = new Long2LongOpenHashMap();
   private final Queue<PendingRead> answeredReads = new ArrayDeque<>();
 
   /** The reads for which the current inbox pass counts. One pass at a time bounds the work. */
@@ -96,9 +102,10 @@ public final class ReadRouter {
 
   public void handleReply(Message message) {
     ReadReply reply = ReadReply.readFrom(message.payload());
+    long nowNanos = clock.getNanos();
+    replyNanosByOwner.put(packOwner(message.header().jobId(), message.header().sender()), nowNanos);
     PendingRead read = reads.get(reply.readId());
     if (read != null) {
-      long nowNanos = clock.getNanos();
       read.recordReply(message.header().sender(), reply, nowNanos);
       if (nowNanos >= read.getEndNanos()) {
         reads.remove(reply.readId());
@@ -132,6 +139,7 @@ public final class ReadRouter {
   /** Must follow each change of the jobs' placements. */
   public void handlePlacementChange() {
     relaysByView.keySet().removeIf(view -> jobs.apply((int) (view >>> 32)) == null);
+    replyNanosByOwner.keySet().removeIf(owner -> jobs.apply((int) (owner >>> 32)) == null);
     viewsWithCurrentRelays.clear();
   }
 
@@ -159,6 +167,7 @@ public final class ReadRouter {
           readsInPass.add(read);
         }
         if (nowNanos >= read.getRetryNanos()) {
+          reportStall(read, nowNanos);
           sendQueries(readId, read);
         }
         scheduleSweep(read);
@@ -216,6 +225,19 @@ public final class ReadRouter {
       relays.updateRelays(job, view, maxDirectWorkerCount, random);
     }
     return relays;
+  }
+
+  private void reportStall(PendingRead read, long nowNanos) {
+    ReadRequest request = read.getRequest();
+    Predicate<TaskId> isOwnerAnswering =
+        owner ->
+            replyNanosByOwner.getOrDefault(packOwner(request.jobId(), owner), Long.MIN_VALUE)
+                > nowNanos - OWNER_SILENCE_NANOS;
+    request.eviction().setAllowed(read.isStalled(nowNanos, isOwnerAnswering));
+  }
+
+  private static long packOwner(int jobId, TaskId owner) {
+    return (long) jobId << 32 | owner.pack();
   }
 
   private static long packView(int jobId, int view) {

@@ -17,6 +17,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.read.PageRequest;
+import dev.braid.core.read.ReadEviction;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
@@ -141,6 +142,41 @@ class ReadRetryTest {
         .allSatisfy(packet -> assertThat(packet.bytes().length).isLessThan(1_100_000));
   }
 
+  @Test
+  void readOfASilentOwnerMayBeEvicted() {
+    linkDelayMillis = 60_000;
+    RecordingEviction eviction = startEvictableRead();
+
+    runUntil(110);
+
+    assertThat(eviction.isAllowed).isTrue();
+  }
+
+  /** A read starts every 50 ms and takes 1 s. The owner has no row, so its answer is no progress. */
+  @Test
+  void readMayBeEvictedOnlyOnceABusyOwnerHasAnsweredIt() {
+    linkDelayMillis = 500;
+    RecordingEviction eviction = null;
+    for (int millis = 0; millis < 2_900; millis += 50) {
+      RecordingEviction started = startEvictableRead();
+      eviction = millis == 2_000 ? started : eviction;
+      runUntil(millis + 50);
+      assertThat(eviction != null && eviction.isAllowed).isFalse();
+    }
+
+    runUntil(3_200);
+
+    assertThat(eviction.isAllowed).isTrue();
+  }
+
+  private RecordingEviction startEvictableRead() {
+    RecordingEviction eviction = new RecordingEviction();
+    reader.read(
+        new ReadRequest(JOB.id(), 0, List.of(new byte[1]), false, 0, TIMEOUT_NANOS, eviction),
+        rows -> {});
+    return eviction;
+  }
+
   /** Starts a read with a timeout of 200 ms every 250 ms. */
   private void repeatReadUntil(MessageType type, long endMillis) {
     while (clock.millis < endMillis) {
@@ -208,6 +244,20 @@ class ReadRetryTest {
     host.applyAssignment(
         new HostAssignment(new ValidLease(), List.of(placement), List.of(), List.of()));
     return host;
+  }
+
+  private static final class RecordingEviction implements ReadEviction {
+    private boolean isAllowed;
+
+    @Override
+    public boolean isRequested() {
+      return false;
+    }
+
+    @Override
+    public void setAllowed(boolean isAllowedNow) {
+      isAllowed = isAllowedNow;
+    }
   }
 
   private static final class ManualClock implements Clock {

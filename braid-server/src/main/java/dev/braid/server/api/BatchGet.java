@@ -78,6 +78,15 @@ record BatchGet(
     return batch;
   }
 
+  /** Returns an upper bound on the number of keys in {@code body}, without parsing it. */
+  static int estimateKeyCount(byte[] body) {
+    int commaCount = 0;
+    for (byte character : body) {
+      commaCount += character == ',' ? 1 : 0;
+    }
+    return Math.min(MAX_KEY_COUNT, commaCount + 1);
+  }
+
   static long getTimeoutMillis(JsonNode body) {
     return body.hasNonNull("timeout_ms")
         ? Request.parseLong(

@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.core.read.ReadEviction;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Response;
 import java.util.ArrayList;
@@ -10,10 +11,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the cost of unanswered reads, which pile up while one of their keys recovers. At the
  * limit, a new read evicts those that have waited longest, so they take nothing from healthy keys.
+ * If the reads are only queued, the new one is refused instead.
  */
 final class ReadLimiter {
   /** A younger read may not be waiting at all. This also bounds the cost of the evicted reads. */
@@ -31,12 +34,30 @@ final class ReadLimiter {
   /** Small reads can use this part of the limit however much the large ones use. */
   private static final int SMALL_SHARE_DIVISOR = 8;
 
+  /** Bounds the time that refusals spend on passing over reads that may not be evicted. */
+  private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   interface Read {
     /** Once {@code eviction} has completed, the read must end as it would at its timeout. */
-    CompletableFuture<Response> startRead(CompletableFuture<?> eviction);
+    CompletableFuture<Response> startRead(Eviction eviction);
   }
 
-  private record Reservation(long cost, long startNanos, CompletableFuture<Boolean> eviction) {}
+  /** Completes when its read is evicted. That is allowed unless the read reports otherwise. */
+  static final class Eviction extends CompletableFuture<Boolean> implements ReadEviction {
+    private volatile boolean isAllowed = true;
+
+    @Override
+    public boolean isRequested() {
+      return isDone();
+    }
+
+    @Override
+    public void setAllowed(boolean isAllowedNow) {
+      isAllowed = isAllowedNow;
+    }
+  }
+
+  private record Reservation(long cost, long startNanos, Eviction eviction) {}
 
   private final long maxCost;
   private final LongSupplier nanoClock;
@@ -46,6 +67,7 @@ final class ReadLimiter {
 
   private long totalCost;
   private long smallReadCost;
+  private long nextScanNanos = Long.MIN_VALUE;
 
   ReadLimiter(long maxCost, LongSupplier nanoClock) {
     this.maxCost = maxCost;
@@ -56,16 +78,15 @@ final class ReadLimiter {
     return REQUEST_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * keyCount + 4L * keyBytes;
   }
 
+  /** Throws as {@link #runRead} would, so that a read can be refused before it is parsed. */
+  void checkRoom(long cost) {
+    admitRead(cost, null);
+  }
+
   /** Starts {@code read}, or throws an {@link HttpException} if there is no room for it. */
   CompletableFuture<Response> runRead(long cost, Read read) {
-    Reservation reservation =
-        new Reservation(cost, nanoClock.getAsLong(), new CompletableFuture<>());
-    List<Reservation> evicted = new ArrayList<>(0);
-    boolean isReserved = tryReserve(reservation, evicted);
-    evicted.forEach(waiting -> waiting.eviction().complete(true));
-    if (!isReserved) {
-      throw HttpException.ofUnavailable("too many reads are waiting on this node");
-    }
+    Reservation reservation = new Reservation(cost, nanoClock.getAsLong(), new Eviction());
+    admitRead(cost, reservation);
     try {
       return read.startRead(reservation.eviction())
           .whenComplete((response, failure) -> releaseReservation(reservation));
@@ -75,24 +96,52 @@ final class ReadLimiter {
     }
   }
 
-  private synchronized boolean tryReserve(Reservation reservation, List<Reservation> evicted) {
-    for (Iterator<Reservation> waiting = reservations.iterator(); totalCost >= maxCost; ) {
-      Reservation oldest = waiting.next();
-      if (reservation.startNanos() - oldest.startNanos() < MIN_EVICTION_AGE_NANOS) {
-        break;
-      }
-      waiting.remove();
-      addCost(-oldest.cost());
-      evicted.add(oldest);
+  private void admitRead(long cost, @Nullable Reservation reservation) {
+    List<Reservation> evicted = new ArrayList<>(0);
+    boolean hasRoom = tryReserve(cost, reservation, evicted);
+    evicted.forEach(waiting -> waiting.eviction().complete(true));
+    if (!hasRoom) {
+      throw HttpException.ofUnavailable("too many reads are waiting on this node");
+    }
+  }
+
+  private synchronized boolean tryReserve(
+      long cost, @Nullable Reservation reservation, List<Reservation> evicted) {
+    if (totalCost >= maxCost) {
+      selectEvictedReads(evicted);
     }
     boolean hasRoom =
-        totalCost < maxCost
-            || (isSmall(reservation.cost()) && smallReadCost < maxCost / SMALL_SHARE_DIVISOR);
-    if (hasRoom) {
+        totalCost < maxCost || (isSmall(cost) && smallReadCost < maxCost / SMALL_SHARE_DIVISOR);
+    if (hasRoom && reservation != null) {
       reservations.add(reservation);
-      addCost(reservation.cost());
+      addCost(cost);
     }
     return hasRoom;
+  }
+
+  private void selectEvictedReads(List<Reservation> evicted) {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos < nextScanNanos) {
+      return;
+    }
+    boolean hasSkippedRead = false;
+    Iterator<Reservation> waiting = reservations.iterator();
+    while (totalCost >= maxCost && waiting.hasNext()) {
+      Reservation oldest = waiting.next();
+      if (nowNanos - oldest.startNanos() < MIN_EVICTION_AGE_NANOS) {
+        break;
+      }
+      if (oldest.eviction().isAllowed) {
+        waiting.remove();
+        addCost(-oldest.cost());
+        evicted.add(oldest);
+      } else {
+        hasSkippedRead = true;
+      }
+    }
+    if (hasSkippedRead && totalCost >= maxCost) {
+      nextScanNanos = nowNanos + SCAN_INTERVAL_NANOS;
+    }
   }
 
   private synchronized void releaseReservation(Reservation reservation) {

@@ -7,6 +7,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.read.ReadEviction;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.KeyRouter;
@@ -80,7 +81,8 @@ final class RowRoutes {
     }
 
     ReadRequest createRead(
-        List<byte[]> keys, long minimumVersion, long timeoutMillis, Future<?> eviction) {
+        List<byte[]> keys, long minimumVersion, long timeoutMillis, ReadEviction eviction) {
+      eviction.setAllowed(false);
       long timeoutNanos =
           TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis - waitedMillis));
       return new ReadRequest(
@@ -90,14 +92,15 @@ final class RowRoutes {
           /* hasWindowSubsets= */ false,
           minimumVersion,
           timeoutNanos,
-          eviction::isDone);
+          eviction);
     }
 
-    ReadRequest createSubsetRead(List<byte[]> subsets, long remainingNanos, Future<?> eviction) {
+    ReadRequest createSubsetRead(List<byte[]> subsets, long remainingNanos, ReadEviction eviction) {
+      eviction.setAllowed(false);
       long timeoutNanos =
           Math.max(TimeUnit.MILLISECONDS.toNanos(MIN_TIMEOUT_MILLIS), remainingNanos);
       return new ReadRequest(
-          job.id(), view, subsets, /* hasWindowSubsets= */ true, 0, timeoutNanos, eviction::isDone);
+          job.id(), view, subsets, /* hasWindowSubsets= */ true, 0, timeoutNanos, eviction);
     }
   }
 
@@ -206,6 +209,7 @@ final class RowRoutes {
 
   private CompletableFuture<Response> getBatch(ViewRequest request) {
     byte[] body = request.http().body();
+    limiter.checkRoom(ReadLimiter.estimateHeapBytes(BatchGet.estimateKeyCount(body), body.length));
     BatchGet batch =
         BatchGet.parseBody(body, request.codec(), SystemClock.INSTANCE.getWallMillis());
     WindowRange range = batch.mergedRange();

@@ -13,7 +13,7 @@ class ReadLimiterTest {
   private long nowNanos;
   private final ReadLimiter limiter = new ReadLimiter(1_000, () -> nowNanos);
   private final CompletableFuture<Response> reply = new CompletableFuture<>();
-  private final List<CompletableFuture<?>> evictions = new ArrayList<>();
+  private final List<ReadLimiter.Eviction> evictions = new ArrayList<>();
 
   @Test
   void readsAreRefusedUntilTheRecentOnesEnd() {
@@ -33,6 +33,32 @@ class ReadLimiterTest {
     assertThat(startRead(500)).isNotDone();
 
     assertThat(evictions).map(CompletableFuture::isDone).containsExactly(true, false, false);
+  }
+
+  @Test
+  void queuedReadIsNotEvictedHoweverOld() {
+    assertThat(List.of(startRead(500), startRead(500))).noneMatch(CompletableFuture::isDone);
+    evictions.forEach(eviction -> eviction.setAllowed(false));
+    nowNanos += 10 * ReadLimiter.MIN_EVICTION_AGE_NANOS;
+    assertThatThrownBy(() -> startRead(500)).hasMessageContaining("too many reads");
+
+    evictions.get(1).setAllowed(true);
+    nowNanos += ReadLimiter.MIN_EVICTION_AGE_NANOS;
+
+    assertThat(startRead(500)).isNotDone();
+    assertThat(evictions).map(CompletableFuture::isDone).containsExactly(false, true, false);
+  }
+
+  @Test
+  void checkRoomRefusesAndEvictsLikeAReadButReservesNothing() {
+    limiter.checkRoom(1_000);
+    assertThat(startRead(1_000)).isNotDone();
+    assertThatThrownBy(() -> limiter.checkRoom(500)).hasMessageContaining("too many reads");
+    nowNanos += ReadLimiter.MIN_EVICTION_AGE_NANOS;
+
+    limiter.checkRoom(500);
+
+    assertThat(evictions).map(CompletableFuture::isDone).containsExactly(true);
   }
 
   @Test

@@ -1,0 +1,13 @@
+package dev.braid.core.read;
+
+/** Connects a read to the limit on unanswered reads, which can end it before its timeout. */
+public interface ReadEviction {
+  /** Returns whether the read must end, which it does within one retry interval. */
+  boolean isRequested();
+
+  /**
+   * Reports whether the read waits for a recovery, a version or a silent owner. Any other read is
+   * only queued, and its eviction would waste the work that was done for it.
+   */
+  default void setAllowed(boolean isAllowed) {}
+}
