@@ -125,6 +125,9 @@ public interface TaskStore {
   /** Returns the bytes of the restored checkpoint that are not downloaded yet. */
   long getPendingBytes();
 
+  /** Returns the bytes of the current runs that the disk cache is known to have lost or refused. */
+  long getUncachedBytes();
+
   /** Returns whether a checkpoint has been captured and is not stored yet. */
   boolean isWritingCheckpoint();
 

@@ -135,6 +135,16 @@ public final class DirectoryDiskCache implements DiskCache {
     deleteEntry(hashName(name) + ENTRY_SUFFIX);
   }
 
+  /** Leaves a tenth of the limit to new segments, which would otherwise evict the refilled ones. */
+  @Override
+  public synchronized boolean hasRoom(long sizeBytes) {
+    try {
+      return usedBytes + computeChargedBytes(sizeBytes) <= computeLimitBytes() / 10 * 9;
+    } catch (IOException failure) {
+      return false;
+    }
+  }
+
   @Override
   public void setPinned(String name, boolean isPinned) {
     String fileName = hashName(name) + ENTRY_SUFFIX;
@@ -183,7 +193,7 @@ public final class DirectoryDiskCache implements DiskCache {
   }
 
   private synchronized void reserveBytes(long byteCount) throws IOException {
-    long limitBytes = Math.min(budgetBytes, (usedBytes + freeSpace.getBytes()) / 4 * 3);
+    long limitBytes = computeLimitBytes();
     while (byteCount <= limitBytes && usedBytes + byteCount > limitBytes) {
       Optional<String> oldest =
           entries.keySet().stream().filter(name -> !pinnedFileNames.contains(name)).findFirst();
@@ -197,6 +207,10 @@ public final class DirectoryDiskCache implements DiskCache {
           "an entry of " + byteCount + " bytes does not fit the disk budget of " + limitBytes);
     }
     usedBytes += byteCount;
+  }
+
+  private synchronized long computeLimitBytes() throws IOException {
+    return Math.min(budgetBytes, (usedBytes + freeSpace.getBytes()) / 4 * 3);
   }
 
   private synchronized void releaseBytes(long byteCount) {

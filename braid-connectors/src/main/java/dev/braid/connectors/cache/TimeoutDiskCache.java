@@ -4,6 +4,7 @@ import dev.braid.state.store.DiskCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +59,15 @@ public final class TimeoutDiskCache implements DiskCache, AutoCloseable {
   }
 
   @Override
+  public boolean hasRoom(long sizeBytes) {
+    try {
+      return Objects.requireNonNull(callDisk(() -> disk.hasRoom(sizeBytes)));
+    } catch (IOException failure) {
+      return false;
+    }
+  }
+
+  @Override
   public void setPinned(String name, boolean isPinned) {
     disk.setPinned(name, isPinned);
   }
@@ -76,7 +86,7 @@ public final class TimeoutDiskCache implements DiskCache, AutoCloseable {
     threads.shutdownNow();
   }
 
-  private byte @Nullable [] callDisk(Callable<byte @Nullable []> call) throws IOException {
+  private <T> @Nullable T callDisk(Callable<@Nullable T> call) throws IOException {
     overdueCalls.removeIf(Future::isDone);
     if (!overdueCalls.isEmpty()) {
       throw new IOException("the disk cache has not completed an earlier operation");
@@ -88,7 +98,7 @@ public final class TimeoutDiskCache implements DiskCache, AutoCloseable {
     }
   }
 
-  private byte @Nullable [] waitForResult(Future<byte @Nullable []> result) throws IOException {
+  private <T> @Nullable T waitForResult(Future<@Nullable T> result) throws IOException {
     try {
       try {
         return result.get(timeout.toNanos() / 2, TimeUnit.NANOSECONDS);

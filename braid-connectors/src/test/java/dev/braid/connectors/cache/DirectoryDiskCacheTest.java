@@ -43,6 +43,15 @@ class DirectoryDiskCacheTest {
   }
 
   @Test
+  void cacheHasRoomUpToNineTenthsOfItsLimit() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, 10 * ENTRY_BYTES);
+    cache.write("a", new byte[8 * ENTRY_BYTES]);
+
+    assertThat(cache.hasRoom(ENTRY_BYTES)).isTrue();
+    assertThat(cache.hasRoom(ENTRY_BYTES + 1)).isFalse();
+  }
+
+  @Test
   void cacheShrinksWhenOtherFilesFillTheFileSystem() throws IOException {
     AtomicInteger availableEntryCount = new AtomicInteger(16);
     DiskCache cache =

@@ -90,6 +90,10 @@ final class LoadedTask {
     return store == null ? 0 : store.getStateBytes();
   }
 
+  long getUncachedBytes() {
+    return store == null ? 0 : store.getUncachedBytes();
+  }
+
   long getPendingBytes() {
     return store == null ? 0 : store.getPendingBytes();
   }

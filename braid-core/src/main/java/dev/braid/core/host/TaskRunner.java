@@ -260,6 +260,7 @@ final class TaskRunner {
     Task task = current == null ? null : current.getTask();
     if (current != null && task != null) {
       statistics.values().put(TaskMetric.RESTORE_PENDING_BYTES, current.getPendingBytes());
+      statistics.values().put(TaskMetric.UNCACHED_BYTES, current.getUncachedBytes());
       statistics.values().put(TaskMetric.STATE_BYTES, current.getStateBytes());
       current
           .findBackup()

@@ -57,6 +57,7 @@ public enum TaskMetric {
       false,
       "Time since the last refresh of the backup began, or without one since the epoch's start."),
   RESTORE_PENDING_BYTES(false, "Bytes of the restored checkpoint that are not downloaded yet."),
+  UNCACHED_BYTES(false, "Bytes of the current runs that the disk cache has lost or refused."),
   RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch.");
 
   private final boolean isCounter;

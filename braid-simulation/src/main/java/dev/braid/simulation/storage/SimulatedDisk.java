@@ -44,6 +44,11 @@ public final class SimulatedDisk implements DiskCache {
   }
 
   @Override
+  public boolean hasRoom(long sizeBytes) {
+    return !isFailing();
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     checkNotFailing();
     files.remove(name);

@@ -44,6 +44,11 @@ public interface DiskCache {
    */
   default void setPinned(String name, boolean isPinned) {}
 
+  /** Returns whether an entry of {@code sizeBytes} would fit without evicting another. */
+  default boolean hasRoom(long sizeBytes) {
+    return false;
+  }
+
   /** Deletes an entry if it exists. */
   void delete(String name) throws IOException;
 }

@@ -180,6 +180,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public long getUncachedBytes() {
+    return restored == null ? 0 : restored.getUncachedBytes();
+  }
+
+  @Override
   public long getPendingBytes() {
     return context.getPendingBytes();
   }

@@ -43,6 +43,7 @@ final class RestoredStore {
   private final RowEvictor evictor;
   private final RowExpirer expirer;
   private final RunDownloader downloader;
+  private final CacheRefiller refiller;
   private final Compactor compactor;
   private final RunScrubber scrubber;
   private final GarbageCollector collector;
@@ -83,6 +84,7 @@ final class RestoredStore {
     this.lazyRows = new LazyRows(context, table, loader, blobLimit, runSet, segments, resident);
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
+    this.refiller = new CacheRefiller(context, cache, segments);
     this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
     this.scrubber = new RunScrubber(context, runSet, compactor);
     this.expirer = new RowExpirer(table);
@@ -117,6 +119,7 @@ final class RestoredStore {
     if (mayWrite) {
       deadline = Math.min(deadline, compactor.startCompactions(nowNanos));
       deadline = Math.min(deadline, scrubber.verifyNextSegment(nowNanos));
+      deadline = Math.min(deadline, refiller.refillNextSegment(nowNanos));
     }
     deadline = Math.min(deadline, backup.step(nowNanos));
     cache.submitReads();
@@ -184,6 +187,10 @@ final class RestoredStore {
     return Run.sumBytes(runSet.getRuns());
   }
 
+  long getUncachedBytes() {
+    return cache.streamUncachedSegments().mapToLong(each -> each.descriptor.getSizeBytes()).sum();
+  }
+
   boolean hasExpiredObjects() {
     return runSet.hasExpiredObjects();
   }
@@ -216,6 +223,7 @@ final class RestoredStore {
   void close() {
     countSegments(List.of());
     downloader.close();
+    refiller.close();
     compactor.close();
     uploader.close();
   }

@@ -4,10 +4,13 @@ import dev.braid.base.bytes.FormatException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +41,11 @@ final class SegmentCache {
   /** These run one at a time, so that a lookup's read finds a free background thread. */
   private final ArrayDeque<Read<?>> queuedLargeReads = new ArrayDeque<>(0);
 
+  /** The segments that the disk is known to lack, and perhaps some retired ones. */
+  private final Set<Segment> uncachedSegments = new LinkedHashSet<>(0);
+
   private boolean isLargeReadRunning;
+  private boolean hasFailedWrite;
 
   private static final class ReadQueue {
     final FetchQueue<Read<?>> reads = new FetchQueue<>();
@@ -77,7 +84,19 @@ final class SegmentCache {
         missing ->
             missing.stream()
                 .filter(segment -> segment.cacheWriteCount == 0)
-                .forEach(segment -> segment.mayBeCached = false));
+                .forEach(segment -> setMayBeCached(segment, false)));
+  }
+
+  boolean mayHaveUncachedSegments() {
+    return !uncachedSegments.isEmpty();
+  }
+
+  /** Returns the segments that only the object store has, except those of a running restore. */
+  Stream<Segment> streamUncachedSegments() {
+    uncachedSegments.removeIf(segment -> segment.isRetired);
+    return uncachedSegments.stream()
+        .filter(segment -> !segment.isDownloadPending && !segment.isUploadPending)
+        .filter(segment -> segment.getData() == null);
   }
 
   /** Queues a read for the next step. {@code onMiss} may run during this call. */
@@ -143,7 +162,13 @@ final class SegmentCache {
           }
         },
         isWritten -> {
-          segment.mayBeCached = isWritten;
+          if (!isWritten && !hasFailedWrite) {
+            LOGGER.warn(
+                "The disk cache has refused {}, so lookups read the object store until it has room",
+                name);
+          }
+          hasFailedWrite = !isWritten;
+          setMayBeCached(segment, isWritten);
           segment.cacheWriteCount++;
           onFinished.run();
         });
@@ -161,6 +186,15 @@ final class SegmentCache {
           return name;
         },
         deleted -> {});
+  }
+
+  private void setMayBeCached(Segment segment, boolean mayBeCached) {
+    segment.mayBeCached = mayBeCached;
+    if (mayBeCached) {
+      uncachedSegments.remove(segment);
+    } else {
+      uncachedSegments.add(segment);
+    }
   }
 
   private void submitBatches(ReadQueue queue, int maxBatchCount) {
@@ -253,7 +287,7 @@ final class SegmentCache {
         if (segment.isUploadPending) {
           retryLocalRead(read);
         } else if (segment.cacheWriteCount == cacheWriteCount) {
-          segment.mayBeCached = false;
+          setMayBeCached(segment, false);
           read.onMiss.run();
         } else {
           readRange(segment, read.range, LookupPriority.ACTIVE, read.onHit, read.onMiss);

@@ -41,6 +41,9 @@ public final class StoreResources {
   /** See {@link LargeRestorePermit}. */
   final Permits largeRestores = new Permits(1);
 
+  /** See {@link CacheRefiller}. */
+  final Permits cacheRefills = new Permits(2);
+
   /** See {@link HedgedRequest}. A store that is slow for all tasks gets few further requests. */
   final Permits hedgedAttempts = new Permits(4);
 

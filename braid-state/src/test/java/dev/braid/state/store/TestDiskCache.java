@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 final class TestDiskCache implements DiskCache {
   final NavigableMap<String, byte[]> entries = new TreeMap<>();
   double faultProbability;
+  boolean isFull;
   int readCount;
   Consumer<byte[]> readListener = bytes -> {};
   private final TestLoop loop;
@@ -28,7 +29,15 @@ final class TestDiskCache implements DiskCache {
   @Override
   public void write(String name, byte[] content) throws IOException {
     maybeFail();
+    if (isFull) {
+      throw new IOException("no space left");
+    }
     entries.put(name, content);
+  }
+
+  @Override
+  public boolean hasRoom(long sizeBytes) {
+    return !isFull;
   }
 
   @Override
