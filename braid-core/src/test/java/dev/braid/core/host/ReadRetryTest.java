@@ -152,7 +152,9 @@ class ReadRetryTest {
     assertThat(eviction.isAllowed).isTrue();
   }
 
-  /** A read starts every 50 ms and takes 1 s. The owner has no row, so its answer is no progress. */
+  /**
+   * A read starts every 50 ms and takes 1 s. The owner has no row, so its answer is no progress.
+   */
   @Test
   void readMayBeEvictedOnlyOnceABusyOwnerHasAnsweredIt() {
     linkDelayMillis = 500;

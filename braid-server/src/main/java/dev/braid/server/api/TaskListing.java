@@ -100,7 +100,8 @@ record TaskListing(List<Entry> tasks, @Nullable String nextCursor) {
         job.getStoragePrefix(task),
         // A lazy restore goes on after the task's last state transition.
         Math.max(status.restoredBytes(), values.getOrDefault(TaskMetric.RESTORED_BYTES, 0L)),
-        values.getOrDefault(TaskMetric.RESTORE_PENDING_BYTES, -1L) == 0 && values.getOrDefault(TaskMetric.UNCACHED_BYTES, 0L) == 0,
+        values.getOrDefault(TaskMetric.RESTORE_PENDING_BYTES, -1L) == 0
+            && values.getOrDefault(TaskMetric.UNCACHED_BYTES, 0L) == 0,
         status.isMoving() ? successorId : null,
         status.isMoving() ? null : successorId,
         !status.isMoving() && status.isPreloaded(),

@@ -62,6 +62,8 @@ class AbandonedReadTest {
 
   @Test
   void closedScanRetriesNoGet() {
+    // A refill of the disk cache would send GETs of its own.
+    worker.disk.isFull = true;
     worker.disk.entries.keySet().removeAll(oldestRunEntries);
     worker.objects.failureCondition = request -> true;
 

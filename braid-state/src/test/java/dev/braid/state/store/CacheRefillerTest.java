@@ -64,6 +64,8 @@ class CacheRefillerTest {
   }
 
   private long countGets() {
-    return worker.objects.requests.stream().filter(request -> request.method().equals("GET")).count();
+    return worker.objects.requests.stream()
+        .filter(request -> request.method().equals("GET"))
+        .count();
   }
 }

@@ -1,0 +1,37 @@
+# Reads without a full mesh
+
+## The problem
+
+Any worker takes HTTP reads, and connected to the worker of every owner. With 2,000 workers that is two million TLS connections, and a batch of
+100 keys costs the reading worker about 200 packets. On 96 saturated workers the median batch took 2 s, and 20% of the keys were `unavailable`.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Assessment |
+| --- | --- |
+| Forward the HTTP request to a source worker | The source workers would parse and format all reads, which is most of a read's cost, and hold all waiting reads. One reply cannot show whether the forwarder is silent or a key is recovering, so a second protocol of probes is needed. |
+| Forward the encoded read, and run `ReadRouter` there | One reply packet for each read. But the memory of waiting reads, their eviction and their timeouts would be on another worker than their limiter, and a repetition would start the whole read again. |
+| Dedicated relay workers | They need connections of their own to all owners, and a placement. |
+| Relay single messages, without state | Chosen. The reading worker keeps all state, so timeouts, evictions and partial results are unchanged. To P2 and P5 a relay is a network that delays and loses messages, which the protocol already permits, so no rule and no model changed. |
+
+A relay flushes at most every 4 ms, so the replies of a batch return in few packets: one or two in `ReadRelayScheduleTest`, where they were one for each
+owner's worker. An idle relay flushes at once.
+
+## A silent relay or a silent owner
+
+A read cannot tell which of the two is silent. Falling back to a direct connection would make all workers dial a paused owner. Marking the relay as failed
+would make a paused owner exhaust all relays. So the probe that already followed an unanswered query now takes another relay, and only its reply changes
+anything. That also covers a relay that is cut from one owner. In the simulation a paused relay delays one read by under 130 ms, and two lost ones by under 230 ms.
+
+Two cases needed more:
+
+- A read with a timeout of at most 100 ms ends before its probe, so such reads alone never left a paused relay. A read that times out now sends a last probe.
+- A probe on another connection overtakes a large reply, so a slow link would get a copy of the reply every 100 ms, as in [an earlier bug](bugs/export-floods-worker-link.md).
+  The delay before a change of the relay therefore doubles. Exports stay direct.
+
+## Not measured
+
+The threshold of 32 workers is a guess: a relay adds two hops to each read, and below that size a mesh has at most 31 connections for each worker.
+The CPU time that relaying takes from source workers is unknown, and nothing but the priority inbox's time slice bounds it.
