@@ -1,6 +1,6 @@
 package dev.braid.core.control;
 
-import dev.braid.core.placement.ClusterHeader;
+import dev.braid.core.placement.ClusterState;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -49,8 +49,9 @@ public record ControlSettings(
   }
 
   /** Returns the time between a worker's heartbeats: 250 ms by default with 2,000 workers. */
-  public long computeHeartbeatIntervalNanos(ClusterHeader cluster) {
-    long budgetNanos = cluster.expectedWorkerCount() * HEARTBEAT_SPACING_NANOS;
+  public long computeHeartbeatIntervalNanos(ClusterState state) {
+    int workerCount = Math.max(state.getSessions().size(), state.getHeader().expectedWorkerCount());
+    long budgetNanos = workerCount * HEARTBEAT_SPACING_NANOS;
     return Math.max(
         heartbeatIntervalNanos, Math.min(budgetNanos, leaseNanos / MIN_HEARTBEATS_PER_LEASE));
   }

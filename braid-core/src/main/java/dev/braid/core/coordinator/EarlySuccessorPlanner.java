@@ -51,7 +51,7 @@ final class EarlySuccessorPlanner {
     // The last heartbeats of workers that fail together are up to one interval apart.
     List<WorkerSession> silent =
         detector.listSessionsSuspectedWithin(
-            leadNanos + settings.computeHeartbeatIntervalNanos(state.getHeader()));
+            leadNanos + settings.computeHeartbeatIntervalNanos(state));
     if (silent.size() > state.listActiveSessions().size() / 2) {
       // An overload or this coordinator's own network is the likelier cause.
       return;

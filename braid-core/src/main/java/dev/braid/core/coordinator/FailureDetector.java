@@ -87,8 +87,7 @@ final class FailureDetector {
   /** Tracks the active sessions of {@code state}, to which {@code change} has led. */
   void handleStateChange(ClusterState previous, ClusterState state, StateChange change) {
     intervalExtensionNanos =
-        settings.computeHeartbeatIntervalNanos(state.getHeader())
-            - settings.heartbeatIntervalNanos();
+        settings.computeHeartbeatIntervalNanos(state) - settings.heartbeatIntervalNanos();
     revokedByNodeId
         .values()
         .removeIf(revoked -> clock.getNanos() - revoked.lastHeartbeatNanos > HISTORY_NANOS);
@@ -306,6 +305,13 @@ final class FailureDetector {
         && now - liveness.lastHeartbeatNanos < settings.leaseNanos()
         && lapses.measureLapseNanos(sessionId) < settings.leaseNanos()
         && !isUnreachable(liveness, now);
+  }
+
+  /** Returns whether the session is not suspected, and has had a lease in the last seconds. */
+  boolean hasHadRecentLease(int sessionId) {
+    return hasHadLease(sessionId)
+        && !isUnreachable(sessionId)
+        && lapses.measureLapseNanos(sessionId) < getReconnectTimeoutNanos();
   }
 
   boolean hasHadLease(int sessionId) {

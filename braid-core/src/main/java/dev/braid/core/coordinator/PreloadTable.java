@@ -11,6 +11,7 @@ import java.util.Map;
 /** The successors that have reported that their task is preloaded. They repeat that report. */
 final class PreloadTable {
   private final Map<Long, Successor> readySuccessors = new HashMap<>();
+  private long readyCount;
 
   void handleChange(StateChange change) {
     for (TaskPlacement placement : change.tasks()) {
@@ -24,10 +25,17 @@ final class PreloadTable {
     for (long key : message.taskKeys()) {
       TaskPlacement placement = state.findPlacement(key);
       Successor successor = placement == null ? null : placement.successor();
-      if (successor != null && successor.session() == message.session()) {
-        readySuccessors.put(key, successor);
+      if (successor != null
+          && successor.session() == message.session()
+          && !successor.equals(readySuccessors.put(key, successor))) {
+        readyCount++;
       }
     }
+  }
+
+  /** Returns a number that rises whenever a successor becomes ready. */
+  long getReadyCount() {
+    return readyCount;
   }
 
   boolean isPreloaded(TaskPlacement placement) {

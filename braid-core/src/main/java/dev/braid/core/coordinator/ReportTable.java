@@ -45,6 +45,7 @@ final class ReportTable {
   private final Map<Long, TaskReport> inputLossReports = new LinkedHashMap<>();
 
   private final Map<Integer, Long> receivedSequences = new HashMap<>();
+  private long reportCount;
 
   /**
    * One task's last report.
@@ -68,6 +69,11 @@ final class ReportTable {
     if (previous.getJobs().stream().anyMatch(job -> current.findJob(job.getId()) == null)) {
       entries.values().removeIf(entry -> isJobRemoved(entry.report().jobId(), current));
     }
+  }
+
+  /** Returns a number that rises with each recorded report. */
+  long getReportCount() {
+    return reportCount;
   }
 
   /** Returns the number up to which no report of the session is missing. */
@@ -230,6 +236,7 @@ final class ReportTable {
       cause = cause == null ? previous.lastCause() : cause;
       stopNanos = isSameEpoch ? Math.min(stopNanos, previous.stopNanos()) : stopNanos;
     }
+    reportCount++;
     entries.put(key, new Entry(report, sessionId, sequence, cause, stopNanos));
     if (report.needsHandover()) {
       handoverKeys.add(key);

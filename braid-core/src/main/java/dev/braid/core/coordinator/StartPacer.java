@@ -54,6 +54,11 @@ final class StartPacer {
         : MAX_DELIVERIES_PER_CHANGE / Math.max(1, state.getSessions().size());
   }
 
+  /** Returns whether the last {@link #computeStartLimit} has found that many leases have lapsed. */
+  boolean hasManyLapses() {
+    return lapseStartNanos != Clock.NEVER;
+  }
+
   /** While many leases have lapsed, the few other workers would get all tasks, and keep them. */
   private boolean isWaitingForLeases(ClusterState state) {
     long lapsedCount =

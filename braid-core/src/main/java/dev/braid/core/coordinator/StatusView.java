@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +34,17 @@ final class StatusView {
   private final PreloadTable preloads;
   private final IntPredicate isQuarantined;
 
-  /** These follow from a version of the state, and most requests find the previous one's. */
-  private final Map<Integer, List<TaskPlacement>> placementsByJobId = new HashMap<>();
+  /** The last description of each job's tasks, which stays valid while {@link #inputs} do. */
+  private final Map<Integer, JobTasks> tasksByJobId = new HashMap<>();
 
-  private long cachedVersion;
-  private @Nullable Map<Integer, Integer> cachedTaskCounts;
+  private @Nullable Inputs inputs;
+  private long countedVersion = -1;
+  private Map<Integer, Integer> taskCounts = Map.of();
+
+  private record Inputs(
+      long stateVersion, long reportCount, long preloadCount, IntSet liveSessionIds) {}
+
+  private record JobTasks(List<TaskStatus> tasks, List<TaskReport> failures) {}
 
   StatusView(
       FailureDetector detector,
@@ -58,10 +65,10 @@ final class StatusView {
         IntStream.range(0, nodes.size())
             .mapToObj(slot -> new CoordinatorStatus(nodes.get(slot), peers.isReachable(slot)))
             .toList();
-    updateCache(state);
-    Map<Integer, Integer> taskCounts =
-        cachedTaskCounts == null ? state.countTasksBySession() : cachedTaskCounts;
-    cachedTaskCounts = taskCounts;
+    if (countedVersion != state.getVersion()) {
+      countedVersion = state.getVersion();
+      taskCounts = state.countTasksBySession();
+    }
     List<WorkerStatus> workers =
         state.getSessions().stream()
             .map(session -> describeWorker(session, taskCounts.getOrDefault(session.id(), 0)))
@@ -108,37 +115,45 @@ final class StatusView {
   }
 
   List<TaskStatus> describeTasks(ClusterState state, JobState job) {
-    Int2ObjectMap<NodeInfo> nodes = new Int2ObjectOpenHashMap<>();
+    return getJobTasks(state, job).tasks();
+  }
+
+  List<TaskReport> listFailures(ClusterState state, JobState job) {
+    return getJobTasks(state, job).failures();
+  }
+
+  private JobTasks getJobTasks(ClusterState state, JobState job) {
     IntSet liveSessionIds = new IntOpenHashSet();
     for (WorkerSession session : state.getSessions()) {
-      nodes.put(session.id(), session.getNode());
       if (!detector.isUnreachable(session.id()) || detector.isHealthyAtPeer(session.id())) {
         liveSessionIds.add(session.id());
       }
     }
-    return listPlacements(state, job).stream()
-        .map(placement -> describeTask(placement, nodes, liveSessionIds))
-        .toList();
-  }
-
-  List<TaskReport> listFailures(ClusterState state, JobState job) {
-    return listPlacements(state, job).stream()
-        .map(reports::findReport)
-        .filter(report -> report != null && report.needsRepair())
-        .toList();
-  }
-
-  private List<TaskPlacement> listPlacements(ClusterState state, JobState job) {
-    updateCache(state);
-    return placementsByJobId.computeIfAbsent(job.getId(), jobId -> job.listPlacements());
-  }
-
-  private void updateCache(ClusterState state) {
-    if (state.getVersion() != cachedVersion) {
-      cachedVersion = state.getVersion();
-      placementsByJobId.clear();
-      cachedTaskCounts = null;
+    Inputs current =
+        new Inputs(
+            state.getVersion(), reports.getReportCount(), preloads.getReadyCount(), liveSessionIds);
+    if (!current.equals(inputs)) {
+      inputs = current;
+      tasksByJobId.clear();
     }
+    return tasksByJobId.computeIfAbsent(
+        job.getId(), jobId -> readJobTasks(state, job, liveSessionIds));
+  }
+
+  private JobTasks readJobTasks(ClusterState state, JobState job, IntSet liveSessionIds) {
+    Int2ObjectMap<NodeInfo> nodes = new Int2ObjectOpenHashMap<>();
+    state.getSessions().forEach(session -> nodes.put(session.id(), session.getNode()));
+    List<TaskStatus> tasks = new ArrayList<>();
+    List<TaskReport> failures = new ArrayList<>();
+    for (TaskId task : job.getTopology().listTasks()) {
+      TaskPlacement placement = job.getPlacement(task);
+      TaskReport report = reports.findReport(placement);
+      tasks.add(describeTask(placement, report, nodes, liveSessionIds));
+      if (report != null && report.needsRepair()) {
+        failures.add(report);
+      }
+    }
+    return new JobTasks(List.copyOf(tasks), List.copyOf(failures));
   }
 
   private WorkerStatus describeWorker(WorkerSession session, int taskCount) {
@@ -157,8 +172,10 @@ final class StatusView {
   }
 
   private TaskStatus describeTask(
-      TaskPlacement placement, Int2ObjectMap<NodeInfo> nodes, IntSet liveSessionIds) {
-    TaskReport report = reports.findReport(placement);
+      TaskPlacement placement,
+      @Nullable TaskReport report,
+      Int2ObjectMap<NodeInfo> nodes,
+      IntSet liveSessionIds) {
     TaskState reportedState = report == null ? TaskState.RESTORING : report.state();
     return new TaskStatus(
         placement.task(),

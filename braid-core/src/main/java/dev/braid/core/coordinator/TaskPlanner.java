@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,7 +154,13 @@ final class TaskPlanner {
       return;
     }
     int startLimit = starts.computeStartLimit(state);
-    List<WorkerSession> candidates = health.selectRecoveryTargets(listCandidates(state), state);
+    // In an overload, leases lapse in turn, and a start must not favor the holders of the moment.
+    IntPredicate isUsable =
+        startLimit > 0 && starts.hasManyLapses() && !hasTaskToRecover(draft)
+            ? detector::hasHadRecentLease
+            : detector::isHealthy;
+    List<WorkerSession> candidates =
+        health.selectRecoveryTargets(listCandidates(state, isUsable), state);
     if (candidates.isEmpty() || (startLimit == 0 && !hasTaskToRecover(draft))) {
       return;
     }
@@ -200,9 +207,13 @@ final class TaskPlanner {
 
   /** Returns the sessions that may get tasks. */
   List<WorkerSession> listCandidates(ClusterState state) {
+    return listCandidates(state, detector::isHealthy);
+  }
+
+  private List<WorkerSession> listCandidates(ClusterState state, IntPredicate isUsable) {
     List<WorkerSession> healthy =
         state.listActiveSessions().stream()
-            .filter(session -> !session.isDraining() && detector.isHealthy(session.id()))
+            .filter(session -> !session.isDraining() && isUsable.test(session.id()))
             .toList();
     return health.selectCandidates(healthy, state);
   }

@@ -37,7 +37,7 @@ public final class HealthMonitor {
   private WorkerHealth health = WorkerHealth.NORMAL;
   private @Nullable ConnectionWarmUp warmUp;
   private long warmUpExpiryNanos;
-  private long stateVersion;
+  private ClusterState handledState = ClusterState.EMPTY;
   private boolean isInKafkaSample;
   private int initiallyProbedSession = WorkerSession.NONE;
 
@@ -93,7 +93,7 @@ public final class HealthMonitor {
    */
   public WorkerHealth runRound(ClusterState state, int ownSession, boolean hasKafkaTask) {
     threads.values().forEach(ThreadMonitor::runRound);
-    if (state.getVersion() != stateVersion) {
+    if (state.getVersion() != handledState.getVersion()) {
       handleState(state, ownSession);
     }
     links.runRound(requiredSessions);
@@ -141,11 +141,14 @@ public final class HealthMonitor {
 
   /** A cluster without a job needs no link and no service, so it sends no probes. */
   private void handleState(ClusterState state, int ownSession) {
-    stateVersion = state.getVersion();
     List<JobPlacement> jobs = state.listRunningJobs();
     services.handleJobs(jobs);
-    isInKafkaSample = countLowerHashes(state, ownSession) < KAFKA_SAMPLE_SIZE;
-    links.handleSessions(jobs.isEmpty() ? List.of() : state.listActiveSessions());
+    if (!state.sharesSessionsWith(handledState)
+        || jobs.isEmpty() != handledState.listRunningJobs().isEmpty()) {
+      isInKafkaSample = countLowerHashes(state, ownSession) < KAFKA_SAMPLE_SIZE;
+      links.handleSessions(jobs.isEmpty() ? List.of() : state.listActiveSessions());
+    }
+    handledState = state;
     if (quarantine.getAdmission() != Admission.ADMITTED) {
       requiredSessions = state.countTasksBySession().keySet();
     }

@@ -76,6 +76,12 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(sessions.values());
   }
 
+  /** Returns true, in constant time, if no change between the two versions has had a session. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean sharesSessionsWith(ClusterState other) {
+    return sessions == other.sessions;
+  }
+
   public List<WorkerSession> listActiveSessions() {
     return sessions.values().stream().filter(session -> !session.isRevoked()).toList();
   }

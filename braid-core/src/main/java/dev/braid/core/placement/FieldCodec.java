@@ -21,6 +21,9 @@ public final class FieldCodec {
 
   public static <T> List<T> readList(ByteReader reader, Function<ByteReader, T> readElement) {
     int count = reader.readCount();
+    if (count == 0) {
+      return List.of();
+    }
     List<T> elements = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       elements.add(readElement.apply(reader));

@@ -113,7 +113,9 @@ final class TaskTable {
   }
 
   List<Integer> getUnfencedSessions(TaskId task) {
-    return unfencedSessions.getOrDefault(task.pack(), List.of());
+    return unfencedSessions.isEmpty()
+        ? List.of()
+        : unfencedSessions.getOrDefault(task.pack(), List.of());
   }
 
   @Nullable Successor getSuccessor(TaskId task) {

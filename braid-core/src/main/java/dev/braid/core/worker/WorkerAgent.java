@@ -266,7 +266,7 @@ public final class WorkerAgent {
     }
     long now = environment.clock().getNanos();
     if (now >= nextHeartbeatNanos) {
-      long intervalNanos = environment.settings().computeHeartbeatIntervalNanos(state.getHeader());
+      long intervalNanos = environment.settings().computeHeartbeatIntervalNanos(state);
       nextHeartbeatNanos = now + intervalNanos;
       WorkerHealth measuredHealth =
           health.runRound(

@@ -61,6 +61,33 @@ class BusyCoordinatorTest {
     assertThat(large.countTasksPerWorker()).allMatch(taskCount -> taskCount >= 2);
   }
 
+  @Test
+  void jobThatStartsWhileLeasesLapseInTurnIsSpreadOverAllWorkers() {
+    TestCluster large = new TestCluster(1, 3, 12, 12);
+    large.awaitWorkers();
+    large.runFor(1000);
+    // In every 5 s, each of two groups of five workers gets grants for 600 ms.
+    Runnable heal =
+        large.network.cutLinks(
+            (sender, receiver) -> {
+              int index = large.workers.indexOf(receiver);
+              long phaseNanos =
+                  large.scheduler.getNanos() + TestScheduler.toNanos(index % 2 * 2500L);
+              return large.coordinators.contains(sender)
+                  && index >= 2
+                  && phaseNanos % TestScheduler.toNanos(5000) >= TestScheduler.toNanos(600);
+            });
+    large.runFor(5000);
+
+    large.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 8, 12));
+    large.runUntil(() -> !large.listEpochs().contains(0), 11_000);
+    heal.run();
+
+    large.awaitRunningJob(3000);
+    assertThat(large.listEpochs()).containsOnly(1);
+    assertThat(large.countTasksPerWorker()).allMatch(taskCount -> taskCount >= 2);
+  }
+
   private void stallCoordinators(long millis) {
     cluster.coordinators.forEach(process -> process.submitAction(0, () -> {}));
     cluster.runFor(0);

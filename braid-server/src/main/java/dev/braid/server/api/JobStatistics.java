@@ -8,8 +8,6 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.NodeInfo;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -27,31 +25,52 @@ final class JobStatistics {
   private static final int MAX_POLLED_WORKER_COUNT = 32;
   private static final int MAX_POLLED_TASK_COUNT = 4_096;
 
+  private static final int STAGE_KEY_COUNT = TaskKind.values().length * TaskId.MAX_STAGE_COUNT;
+
   private record Entry(TaskStatistics statistics, long ageMillis) {}
 
   private final List<TaskStatus> tasks;
-  private final Map<TaskId, Entry> entriesByTask = new LinkedHashMap<>();
+
+  /** By {@link #getStageKey}, then by the task's index. A status looks each task up ten times. */
+  private final @Nullable Entry[][] entriesByStage = new Entry[STAGE_KEY_COUNT][0];
 
   JobStatistics(List<TaskStatus> tasks, List<TaskStatistics> reported) {
-    this(tasks, reported.stream().map(statistics -> new Entry(statistics, 0)));
+    this(tasks, reported.stream().map(statistics -> new Entry(statistics, 0)), task -> true);
   }
 
-  private JobStatistics(List<TaskStatus> tasks, Stream<Entry> entries) {
+  /** Keeps those {@code entries} that describe the current epoch of a task that is accepted. */
+  private JobStatistics(
+      List<TaskStatus> tasks, Stream<Entry> entries, Predicate<TaskStatus> isAccepted) {
     this.tasks = tasks;
-    Map<TaskId, Entry> newestEntries = new HashMap<>(2 * tasks.size());
-    entries.forEach(
-        entry ->
-            newestEntries.merge(
-                entry.statistics().task(),
-                entry,
-                (first, second) ->
-                    first.statistics().epoch() > second.statistics().epoch() ? first : second));
-    for (TaskStatus task : tasks) {
-      Entry entry = newestEntries.get(task.task());
-      if (entry != null && entry.statistics().epoch() == task.epoch()) {
-        entriesByTask.put(task.task(), entry);
+    int[][] epochsByStage = new int[STAGE_KEY_COUNT][0];
+    // A stage's last task has its highest index.
+    for (int position = tasks.size() - 1; position >= 0; position--) {
+      TaskStatus status = tasks.get(position);
+      int stageKey = getStageKey(status.task());
+      if (epochsByStage[stageKey].length == 0) {
+        epochsByStage[stageKey] = new int[status.task().index() + 1];
+        entriesByStage[stageKey] = new Entry[status.task().index() + 1];
       }
+      epochsByStage[stageKey][status.task().index()] =
+          isAccepted.test(status) ? status.epoch() : -1;
     }
+    entries.forEach(
+        entry -> {
+          TaskId task = entry.statistics().task();
+          int[] epochs = epochsByStage[getStageKey(task)];
+          if (task.index() < epochs.length && epochs[task.index()] == entry.statistics().epoch()) {
+            entriesByStage[getStageKey(task)][task.index()] = entry;
+          }
+        });
+  }
+
+  private static int getStageKey(TaskId task) {
+    return task.pack() % STAGE_KEY_COUNT;
+  }
+
+  private @Nullable Entry findEntry(TaskId task) {
+    @Nullable Entry[] entries = entriesByStage[getStageKey(task)];
+    return task.index() < entries.length ? entries[task.index()] : null;
   }
 
   /** Asks the workers of a small {@code job}, and waits only briefly for each. */
@@ -73,19 +92,15 @@ final class JobStatistics {
   /** A task whose worker looks dead gets no statistics, as it would give none to a poll. */
   static JobStatistics decodePushedStatistics(JobSnapshot job) {
     int jobId = job.getTopology().id();
-    JobStatistics decoded =
-        new JobStatistics(
-            job.tasks(),
-            job.pushedStatistics().stream()
-                .flatMap(
-                    report ->
-                        StatisticsCodec.decodeTasks(report.encodedTasks()).stream()
-                            .filter(statistics -> statistics.jobId() == jobId)
-                            .map(statistics -> new Entry(statistics, report.ageMillis()))));
-    job.tasks().stream()
-        .filter(task -> task.state() == null)
-        .forEach(task -> decoded.entriesByTask.remove(task.task()));
-    return decoded;
+    return new JobStatistics(
+        job.tasks(),
+        job.pushedStatistics().stream()
+            .flatMap(
+                report ->
+                    StatisticsCodec.decodeTasks(report.encodedTasks()).stream()
+                        .filter(statistics -> statistics.jobId() == jobId)
+                        .map(statistics -> new Entry(statistics, report.ageMillis()))),
+        task -> task.state() != null);
   }
 
   private static CompletableFuture<JobStatistics> pollWorkers(
@@ -105,27 +120,27 @@ final class JobStatistics {
 
   /** Returns how long ago the task's statistics arrived, which is 0 unless they were pushed. */
   long getAgeMillis(TaskId task) {
-    Entry entry = entriesByTask.get(task);
+    Entry entry = findEntry(task);
     return entry == null ? 0 : entry.ageMillis();
   }
 
   long computeMaxAgeMillis() {
-    return entriesByTask.values().stream().mapToLong(Entry::ageMillis).max().orElse(0);
+    return tasks.stream().mapToLong(task -> getAgeMillis(task.task())).max().orElse(0);
   }
 
   Optional<TaskStatistics> findTask(TaskId task) {
-    return Optional.ofNullable(entriesByTask.get(task)).map(Entry::statistics);
+    return Optional.ofNullable(findEntry(task)).map(Entry::statistics);
   }
 
   Map<TaskMetric, Long> getValues(TaskId task) {
-    Entry entry = entriesByTask.get(task);
+    Entry entry = findEntry(task);
     return entry == null ? Map.of() : entry.statistics().values();
   }
 
   List<TaskStatistics> listSources() {
-    return entriesByTask.values().stream()
-        .map(Entry::statistics)
-        .filter(statistics -> statistics.task().kind() == TaskKind.SOURCE)
+    return tasks.stream()
+        .filter(task -> task.task().kind() == TaskKind.SOURCE)
+        .flatMap(task -> findTask(task.task()).stream())
         .toList();
   }
 

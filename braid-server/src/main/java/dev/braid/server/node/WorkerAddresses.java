@@ -6,12 +6,13 @@ import java.util.stream.Collectors;
 
 /** Caches the addresses of a cluster state's worker sessions, for one thread. */
 final class WorkerAddresses {
-  private long stateVersion;
+  private ClusterState cachedState = ClusterState.EMPTY;
   private Set<String> addresses = Set.of();
 
   boolean containsAddress(ClusterState state, String address) {
-    if (state.getVersion() != stateVersion) {
-      stateVersion = state.getVersion();
+    boolean isCurrent = state.sharesSessionsWith(cachedState);
+    cachedState = state;
+    if (!isCurrent) {
       addresses =
           state.getSessions().stream()
               .map(session -> session.getNode().address())
