@@ -47,7 +47,7 @@ A status takes 0.5 to 1.3 s, because it polls all workers and describes every ta
 
 With TLS, a poll that timed out after 500 ms aborted its handshake, and the next poll started it again, without end. `PollGate` lets such a request continue for 20 s, and skips that node meanwhile.
 One run with it, three coordinators, TLS and 272 workers was exact, and had statistics for all 4,943 tasks. Its start saturated the cores and delayed the stubs' loop by 1,282 ms. 404 leases lapsed then,
-and 548 tasks restarted before the rack's loss, for a cause that was not determined. That shape has no earlier run to compare with, and 2,000 workers have not run with TLS.
+and 548 tasks restarted before the rack's loss, because the [throttle took a stall for a failure](saturated-clusters.md). That shape has no earlier run to compare with, and 2,000 workers have not run with TLS.
 
 ## The lock is an argument
 

@@ -28,7 +28,7 @@ place for a restore. So a replacement now gets its share once it has been a memb
 
 ## Figures
 
-`MoveBudgetTest`, in simulated time. None of this has run on real machines.
+`MoveBudgetTest`, in simulated time. [Real processes](saturated-clusters.md) later showed that the budget alone is not enough.
 
 | | Before | After |
 | --- | --- | --- |
