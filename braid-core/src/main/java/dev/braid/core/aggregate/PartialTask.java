@@ -152,7 +152,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
     if (nowNanos < nextFlushNanos) {
       return Math.min(deadline, nextFlushNanos);
     }
-    nextFlushNanos = nowNanos + context.getSettings().flushIntervalNanos();
+    nextFlushNanos = context.getSendIntervals().getNextPartialFlushNanos(nowNanos);
     return Math.min(deadline, owners.sendRows(nowNanos, deltas.computeCompleteThroughMillis()));
   }
 

@@ -131,6 +131,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private long capturedNanos;
   private boolean isStopping;
 
+  /** Whether the last checkpoint's acknowledgement was left to the periodic status. */
+  private boolean hasDeferredAcknowledgement;
+
   /** Subscribes from the {@code stored} cursors, or from the job's start offsets. */
   public DeltaReceiver(
       TaskContext context, TaskStore store, StoredCursors stored, EntryApplier deltaApplier) {
@@ -314,7 +317,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       isRestoreVerified = true;
       subscriptions.sendAllStatuses();
     }
-    if (backupCursors.pollChange()) {
+    if (backupCursors.pollChange() || (hasDeferredAcknowledgement && !mayDeferAcknowledgement())) {
+      hasDeferredAcknowledgement = false;
       subscriptions.sendAllStatuses();
     }
     if (isStarted() && isRestoreVerified) {
@@ -402,7 +406,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   public void handleConfirmation() {
     backupCursors.recordPendingCursors();
     cursors.confirmCapture();
-    subscriptions.sendAllStatuses();
+    hasDeferredAcknowledgement = mayDeferAcknowledgement();
+    if (!hasDeferredAcknowledgement) {
+      subscriptions.sendAllStatuses();
+    }
   }
 
   @Override
@@ -450,6 +457,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return deltaCount - capturedDeltaCount > maxVolume
         || (cursors.getLargestAdvance() > maxVolume
             && budget.permitsRound(cursors.getTotalAdvance(), context.getNanos() - capturedNanos));
+  }
+
+  /** Only the trimming of output buffers waits for it, except in a stop or before a skip. */
+  private boolean mayDeferAcknowledgement() {
+    return context.getSendIntervals().defersAcknowledgements()
+        && !isStopping
+        && haltedPartitions.length == 0;
   }
 
   private boolean hasUnsavedHaltedPartition() {

@@ -3,34 +3,40 @@ package dev.braid.core.task;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.TimeUnit;
 
 /**
- * When a task sends its periodic messages. The intervals of {@link TaskSettings} grow with the
- * numbers of workers and of a source's receivers, since a round costs a packet for each worker and
- * an entry for each receiver. All tasks of a worker use the same ticks, so that their messages
- * share packets. See journal/pairs-of-tasks.md and journal/many-machines.md.
+ * When a task sends its periodic messages. A source's batch or notice costs a packet for each
+ * worker and an entry for each receiver, so the intervals of {@link TaskSettings} grow until those
+ * rates fit their budgets, or until the freshness target is used up. All tasks of a worker use the
+ * same ticks, so that their messages share packets. See journal/thin-worker.md.
  */
 public final class SendIntervals {
-  private static final int RECEIVERS_PER_FLUSH_FACTOR = 128;
-  private static final int WORKERS_PER_FLUSH_FACTOR = 8;
-  private static final int MAX_FLUSH_FACTOR = 8;
+  /** The steady p99 over HTTP that the largest cluster should keep. */
+  private static final long FRESHNESS_TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** From this many workers on, the flush interval doubles once more. */
-  private static final int DOUBLE_FLUSH_WORKER_COUNT = 400;
+  /** The other half of the target is for the fetch, a partial task, the rounds and the read. */
+  private static final long MAX_FLUSH_NANOS = FRESHNESS_TARGET_NANOS / 2;
 
-  private static final int RECEIVERS_PER_NOTICE_FACTOR = 2048;
-  private static final int DOUBLE_NOTICE_WORKER_COUNT = 24;
+  /** The age that {@code complete_through} must not reach (P3). */
+  private static final long MAX_PROGRESS_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * {@code complete_through} ages by a progress interval at the source, and by a notice interval on
-   * each of two edges. Their sum must stay below 2 s.
-   */
-  private static final int MAX_NOTICE_FACTOR = 3;
+  // The budgets of one source. Notices cost as much without input, so theirs are lower.
+  private static final int BATCH_PACKETS_PER_SECOND = 1200;
+  private static final int BATCH_ENTRIES_PER_SECOND = 25_600;
+  private static final int NOTICE_PACKETS_PER_SECOND = 100;
+  private static final int NOTICE_ENTRIES_PER_SECOND = 16_384;
+
+  private static final int PARTIAL_FLUSHES_PER_FLUSH = 4;
+  private static final int ROUNDS_PER_FLUSH = 10;
+
+  /** A shorter round would rarely find a second packet. */
+  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final TaskSettings settings;
   private final long phaseNanos;
-  private final int flushFactor;
-  private final int noticeFactor;
+  private final long flushNanos;
+  private final long noticeFactor;
 
   /** {@code workerAddress} shifts the ticks, so that workers with one clock do not send at once. */
   SendIntervals(
@@ -41,21 +47,40 @@ public final class SendIntervals {
             * (parallelism.aggregateCount() + parallelism.partialCount());
     this.settings = settings;
     phaseNanos = HashCommon.murmurHash3((long) workerAddress.hashCode()) >>> 2;
-    // The added quarter keeps the factor of a cluster of 64 workers that has lost a few.
-    int workerRatio = (workerCount + workerCount / 4) / WORKERS_PER_FLUSH_FACTOR;
-    flushFactor =
-        computeFactor(
-                Math.max(receiverCount / RECEIVERS_PER_FLUSH_FACTOR, workerRatio), MAX_FLUSH_FACTOR)
-            * (workerCount >= DOUBLE_FLUSH_WORKER_COUNT ? 2 : 1);
-    noticeFactor =
-        Math.max(
-            computeFactor(receiverCount / RECEIVERS_PER_NOTICE_FACTOR, MAX_NOTICE_FACTOR),
-            workerCount >= DOUBLE_NOTICE_WORKER_COUNT ? 2 : 1);
+    flushNanos =
+        roundUpFlushNanos(
+            settings,
+            Math.max(
+                divideByRate(workerCount, BATCH_PACKETS_PER_SECOND),
+                divideByRate(receiverCount, BATCH_ENTRIES_PER_SECOND)));
+    noticeFactor = computeNoticeFactor(settings, workerCount, receiverCount);
+  }
+
+  /**
+   * Returns the shortest time between two polls of a lightly loaded worker's sockets in a cluster
+   * of {@code workerCount} workers, or 0 if each packet is to wake the worker.
+   */
+  public static long computeRoundNanos(int workerCount) {
+    long budgetNanos = divideByRate(workerCount, BATCH_PACKETS_PER_SECOND);
+    long roundNanos = roundUpFlushNanos(TaskSettings.DEFAULT, budgetNanos) / ROUNDS_PER_FLUSH;
+    return roundNanos < MIN_ROUND_NANOS ? 0 : roundNanos;
+  }
+
+  public long getFlushIntervalNanos() {
+    return flushNanos;
   }
 
   /** Returns when a source that has sent a batch at {@code nowNanos} may send the next. */
   public long getNextFlushNanos(long nowNanos) {
-    return findNextTick(nowNanos, flushFactor * settings.flushIntervalNanos());
+    return findNextTick(nowNanos, flushNanos);
+  }
+
+  /** Returns when a partial task that has sent its rows at {@code nowNanos} may send again. */
+  public long getNextPartialFlushNanos(long nowNanos) {
+    long intervalNanos = flushNanos / PARTIAL_FLUSHES_PER_FLUSH;
+    return intervalNanos <= settings.flushIntervalNanos()
+        ? nowNanos + settings.flushIntervalNanos()
+        : findNextTick(nowNanos, intervalNanos);
   }
 
   public long getNextNoticeNanos(long nowNanos) {
@@ -65,6 +90,11 @@ public final class SendIntervals {
   /** A repeated status only repairs a loss that no notice reveals, so it can be much rarer. */
   public long getNextStatusNanos(long nowNanos) {
     return findNextTick(nowNanos, settings.statusIntervalNanos() * noticeFactor * noticeFactor);
+  }
+
+  /** Returns whether a receiver leaves the acknowledgement of a checkpoint to its next status. */
+  public boolean defersAcknowledgements() {
+    return noticeFactor > 1;
   }
 
   /** Returns the first delay before an unanswered subscription is repeated. */
@@ -88,10 +118,33 @@ public final class SendIntervals {
   }
 
   /**
-   * Factors below {@code maxFactor} are powers of two, so that the ticks of jobs of different sizes
-   * coincide.
+   * A longer interval than that of {@code settings} is the maximum divided by a power of two, so
+   * that its ticks coincide with those of notices and of jobs of other sizes.
    */
-  private static int computeFactor(int ratio, int maxFactor) {
-    return Math.min(maxFactor, Integer.highestOneBit(Math.max(1, ratio)));
+  private static long roundUpFlushNanos(TaskSettings settings, long budgetNanos) {
+    return budgetNanos <= settings.flushIntervalNanos()
+        ? settings.flushIntervalNanos()
+        : MAX_FLUSH_NANOS / Long.highestOneBit(Math.max(1, MAX_FLUSH_NANOS / budgetNanos));
+  }
+
+  /**
+   * Returns the notice interval as a multiple of the progress interval. {@code complete_through}
+   * ages by a progress interval at the source, and by a notice interval on each of two edges. Only
+   * the entries may use all of that limit, because a notice shares its packet with a batch.
+   */
+  private static long computeNoticeFactor(
+      TaskSettings settings, int workerCount, int receiverCount) {
+    long progressNanos = settings.progressIntervalNanos();
+    long budgetNanos =
+        Math.max(
+            Math.min(FRESHNESS_TARGET_NANOS, divideByRate(workerCount, NOTICE_PACKETS_PER_SECOND)),
+            divideByRate(receiverCount, NOTICE_ENTRIES_PER_SECOND));
+    long maxFactor = (MAX_PROGRESS_AGE_NANOS - progressNanos) / 2 / progressNanos;
+    return Math.max(1, Math.min(maxFactor, (budgetNanos + progressNanos - 1) / progressNanos));
+  }
+
+  /** Returns the interval at which {@code count} items fit a budget of {@code countPerSecond}. */
+  private static long divideByRate(int count, int countPerSecond) {
+    return TimeUnit.SECONDS.toNanos(count) / countPerSecond;
   }
 }

@@ -8,6 +8,7 @@ import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SendIntervalsTest {
   private static final long MILLISECOND = 1_000_000;
@@ -16,12 +17,12 @@ class SendIntervalsTest {
   @CsvSource({
     "8, 4, 10, 250, 2000",
     "8, 12, 10, 250, 2000",
-    "256, 4, 40, 250, 2000",
-    "32, 16, 20, 250, 2000",
-    "128, 64, 80, 500, 8000",
-    "128, 60, 80, 500, 8000",
-    "3000, 4, 80, 500, 8000",
-    "19000, 2000, 160, 750, 18000"
+    "256, 4, 31, 250, 2000",
+    "32, 16, 15, 250, 2000",
+    "128, 64, 62, 500, 8000",
+    "128, 60, 62, 500, 8000",
+    "2400, 272, 250, 500, 8000",
+    "19000, 2000, 250, 750, 18000"
   })
   void intervalsGrowWithTheNumbersOfReceiversAndWorkers(
       int aggregateCount, int workerCount, long flushMillis, long noticeMillis, long statusMillis) {
@@ -30,6 +31,30 @@ class SendIntervalsTest {
     assertThat(measurePeriodMillis(intervals::getNextFlushNanos)).isEqualTo(flushMillis);
     assertThat(measurePeriodMillis(intervals::getNextNoticeNanos)).isEqualTo(noticeMillis);
     assertThat(measurePeriodMillis(intervals::getNextStatusNanos)).isEqualTo(statusMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "4, 0", "37, 0", "64, 6250", "272, 25000", "10000, 25000"})
+  void onlyLargeClustersHaveRounds(int workerCount, long expectedMicros) {
+    assertThat(SendIntervals.computeRoundNanos(workerCount) / 1000).isEqualTo(expectedMicros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 16, 30, 64, 100, 272, 2000})
+  void everyNoticeLeavesWithABatch(int workerCount) {
+    SendIntervals intervals = createSendIntervals(10 * workerCount, workerCount, "a:1");
+    long noticeNanos = intervals.getNextNoticeNanos(12_345);
+
+    assertThat(intervals.getNextFlushNanos(noticeNanos - intervals.getFlushIntervalNanos()))
+        .isEqualTo(noticeNanos);
+  }
+
+  @Test
+  void partialTasksShareTicksOnlyInALargeCluster() {
+    assertThat(measurePeriodMillis(createSendIntervals(2400, 272, "a:1")::getNextPartialFlushNanos))
+        .isEqualTo(62);
+    assertThat(createSendIntervals(8, 4, "a:1").getNextPartialFlushNanos(7))
+        .isEqualTo(7 + 10 * MILLISECOND);
   }
 
   @Test

@@ -82,6 +82,7 @@ public final class WorkerNode {
   private final TaskMetrics taskMetrics = new TaskMetrics();
   private final Transport taskTransport;
   private final TaskLoops taskLoops;
+  private final WorkerRounds rounds;
   private final WorkerWarmUp warmUp;
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
@@ -128,6 +129,7 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
+    rounds = new WorkerRounds(runtime.networkLoop, hostLoops.stream().map(HostLoop::loop).toList());
     warmUp =
         new WorkerWarmUp(
             runtime.startLoop("warm-up"), kafka, runtime.objectStore.createReadWarmUp());
@@ -253,7 +255,11 @@ public final class WorkerNode {
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
     assignment.jobs().forEach(job -> job.getTopology().linkFunctions(runtime.functions));
     taskLoops.applyAssignment(loopIndex, assignment);
+    rounds.handleAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment, agent.getClusterState());
+    if (rounds.isLightWorker() && loopIndex == taskLoops.getLoopCount() - 1) {
+      warmUp.cancelWarmUps();
+    }
     if (loopIndex == 0) {
       runtime.functions.retainJars(
           assignment.jobs().stream()

@@ -53,6 +53,15 @@ final class WorkerWarmUp {
     loop.execute(() -> applyAssignment(assignment, state));
   }
 
+  /** Ends the warm-ups that have not finished, from any thread. */
+  void cancelWarmUps() {
+    loop.execute(
+        () -> {
+          unfinishedWarmUps.forEach(WarmUp::close);
+          unfinishedWarmUps.clear();
+        });
+  }
+
   /** Returns whether a handover would end a new worker's warm-up, and run on uncompiled code. */
   boolean isDelayingHandovers() {
     return clock.getNanos() < handoverDelayEndNanos;

@@ -5,18 +5,25 @@ import dev.braid.base.runtime.Clock;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.nio.NioIoHandler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
  * One thread that serves sockets and drives one state machine. Each iteration handles ready
  * sockets, runs the inbox, steps the state machine, and sleeps until its deadline or the next
  * event. An exception from the inbox or from a step ends the process.
+ *
+ * <p>Waking a thread with cold caches costs more than handling a small packet. So a loop can work
+ * in {@linkplain #setRoundInterval rounds}, and wake other loops {@linkplain #batchWakeUps once for
+ * many entries}. See journal/thin-worker.md.
  */
 public final class EventLoop implements Executor, AutoCloseable {
   /** What a loop drives. */
@@ -46,6 +53,12 @@ public final class EventLoop implements Executor, AutoCloseable {
   private static final long MAX_SLEEP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long CLOSE_TIMEOUT_MILLIS = 10_000;
 
+  /** A poll that takes this fraction of a round shows a heavy load, so the next follows at once. */
+  private static final int HEAVY_POLL_DIVISOR = 4;
+
+  private static final long NO_ROUND = Long.MIN_VALUE;
+  private static final ThreadLocal<EventLoop> CURRENT_LOOP = new ThreadLocal<>();
+
   private final Clock clock;
   private final Thread thread;
   private final ManualIoEventLoop ioLoop;
@@ -65,6 +78,14 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Only the loop's thread writes it. */
   private final AtomicLong iterationCount = new AtomicLong();
+
+  private volatile long roundNanos;
+  private volatile boolean isParked;
+  private volatile Set<EventLoop> batchedLoops = Set.of();
+
+  // Only the loop's thread uses these two.
+  private final Set<EventLoop> loopsToWake = new HashSet<>();
+  private long nextRoundNanos = NO_ROUND;
 
   private EventLoop(String name, Clock clock) {
     this.clock = clock;
@@ -112,10 +133,38 @@ public final class EventLoop implements Executor, AutoCloseable {
   private void addEntry(Queue<Runnable> queue, Runnable action) {
     if (!isClosed) {
       queue.add(action);
-      if (!ioLoop.inEventLoop()) {
-        ioLoop.wakeup();
+      EventLoop caller = CURRENT_LOOP.get();
+      if (caller != null && caller.batchedLoops.contains(this)) {
+        caller.loopsToWake.add(this);
+      } else if (!ioLoop.inEventLoop()) {
+        wakeThread();
       }
     }
+  }
+
+  private void wakeThread() {
+    if (isParked) {
+      LockSupport.unpark(thread);
+    } else {
+      ioLoop.wakeup();
+    }
+  }
+
+  /**
+   * Leaves the sockets and Netty's own tasks alone for {@code interval} after each poll that had
+   * some work, unless that was much. Inbox entries, deadlines and writes do not wait for a round,
+   * nor does the first input after an empty one. Zero ends the rounds. Thread-safe.
+   */
+  public void setRoundInterval(Duration interval) {
+    roundNanos = interval.toNanos();
+  }
+
+  /**
+   * Makes the entries that this loop adds to {@code loops} wake those only before and after its
+   * step. This loop must never block on their results. Thread-safe.
+   */
+  public void batchWakeUps(Set<EventLoop> loops) {
+    batchedLoops = Set.copyOf(loops);
   }
 
   /** Lets a busy inbox delay each step by up to {@code limit}. */
@@ -201,35 +250,73 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void runUntilClosed() {
+    CURRENT_LOOP.set(this);
     long deadlineNanos = Clock.NEVER;
     while (!isClosed) {
       iterationCount.lazySet(iterationCount.get() + 1);
       long nowNanos = clock.getNanos();
       boolean hasBacklog = hasEntries();
-      if (deadlineNanos <= nowNanos) {
-        ioLoop.runNow(PHASE_LIMIT_NANOS);
+      if (nowNanos < nextRoundNanos) {
+        parkUntil(Math.min(deadlineNanos, nextRoundNanos));
       } else {
-        long sleepNanos = Math.min(deadlineNanos - nowNanos, MAX_SLEEP_NANOS);
-        if (!hasEntries()) {
-          busySinceNanos = Clock.NEVER;
-        }
-        ioLoop.run(sleepNanos + ROUND_UP_NANOS, PHASE_LIMIT_NANOS);
-        if (busySinceNanos == Clock.NEVER) {
-          busySinceNanos = clock.getNanos();
-        }
+        pollSockets(nowNanos, deadlineNanos);
       }
       long socketNanos =
           hasBacklog ? Math.min(clock.getNanos() - nowNanos, MAX_BACKLOG_PHASE_NANOS) : 0;
       long phaseNanos = Math.max(inboxPhaseNanos, socketNanos);
       boolean hasRunEntries = runInbox(inbox, phaseNanos);
       hasRunEntries |= runInbox(priorityInbox, phaseNanos);
+      wakeBatchedLoops();
       if (!isClosed && (hasRunEntries || deadlineNanos <= clock.getNanos())) {
         deadlineNanos = stateMachine.step();
+        wakeBatchedLoops();
       }
     }
     ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     while (!ioLoop.isTerminated()) {
       ioLoop.runNow();
+    }
+  }
+
+  /** Waits for a socket only if neither a round nor the deadline is due. */
+  private void pollSockets(long nowNanos, long deadlineNanos) {
+    long intervalNanos = roundNanos;
+    int eventCount;
+    if (nextRoundNanos != NO_ROUND || deadlineNanos <= nowNanos) {
+      eventCount = ioLoop.runNow(PHASE_LIMIT_NANOS);
+      boolean isHeavy = clock.getNanos() - nowNanos >= intervalNanos / HEAVY_POLL_DIVISOR;
+      nextRoundNanos = isHeavy ? nowNanos : nowNanos + intervalNanos;
+    } else {
+      if (!hasEntries()) {
+        busySinceNanos = Clock.NEVER;
+      }
+      long sleepNanos = Math.min(deadlineNanos - nowNanos, MAX_SLEEP_NANOS);
+      eventCount = ioLoop.run(sleepNanos + ROUND_UP_NANOS, PHASE_LIMIT_NANOS);
+      long wakeNanos = clock.getNanos();
+      busySinceNanos = Math.min(busySinceNanos, wakeNanos);
+      nextRoundNanos = wakeNanos + intervalNanos;
+    }
+    if (eventCount == 0 || intervalNanos == 0) {
+      nextRoundNanos = NO_ROUND;
+    }
+  }
+
+  /** Returns early for an inbox entry, but not for a socket. */
+  private void parkUntil(long endNanos) {
+    isParked = true;
+    long sleepNanos = endNanos - clock.getNanos();
+    if (!hasEntries() && sleepNanos > 0) {
+      busySinceNanos = Clock.NEVER;
+      LockSupport.parkNanos(sleepNanos);
+      busySinceNanos = clock.getNanos();
+    }
+    isParked = false;
+  }
+
+  private void wakeBatchedLoops() {
+    if (!loopsToWake.isEmpty()) {
+      loopsToWake.forEach(EventLoop::wakeThread);
+      loopsToWake.clear();
     }
   }
 

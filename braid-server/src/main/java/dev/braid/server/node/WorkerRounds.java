@@ -1,0 +1,56 @@
+package dev.braid.server.node;
+
+import dev.braid.core.host.HostAssignment;
+import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.task.SendIntervals;
+import dev.braid.server.runtime.EventLoop;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes a worker of a large cluster read its peers' packets in rounds, each of which wakes a task
+ * loop once. It runs on the heartbeat thread, whose own connections have no rounds.
+ */
+final class WorkerRounds {
+  /** A worker with a source relays reads, which pass it twice, so its rounds are shorter. */
+  private static final int SOURCE_ROUND_DIVISOR = 4;
+
+  private final EventLoop networkLoop;
+  private final List<EventLoop> taskLoops;
+  private final BitSet loopsWithTasks = new BitSet();
+  private final BitSet loopsWithSources = new BitSet();
+  private long roundNanos;
+
+  WorkerRounds(EventLoop networkLoop, List<EventLoop> taskLoops) {
+    this.networkLoop = networkLoop;
+    this.taskLoops = taskLoops;
+  }
+
+  void handleAssignment(int loopIndex, HostAssignment assignment) {
+    loopsWithTasks.set(loopIndex, !assignment.tasks().isEmpty());
+    loopsWithSources.set(
+        loopIndex,
+        assignment.tasks().stream().anyMatch(task -> task.task().kind() == TaskKind.SOURCE));
+    int workerCount = 0;
+    for (JobPlacement job : assignment.jobs()) {
+      workerCount = Math.max(workerCount, job.countWorkers());
+    }
+    roundNanos = SendIntervals.computeRoundNanos(workerCount);
+    networkLoop.setRoundInterval(
+        Duration.ofNanos(
+            loopsWithSources.isEmpty() ? roundNanos : roundNanos / SOURCE_ROUND_DIVISOR));
+    networkLoop.batchWakeUps(roundNanos == 0 ? Set.of() : Set.copyOf(taskLoops));
+    taskLoops.get(loopIndex).batchWakeUps(roundNanos == 0 ? Set.of() : Set.of(networkLoop));
+  }
+
+  /**
+   * Returns whether the worker has tasks but no source, in a cluster with rounds. A lost worker's
+   * tasks spread over many such workers, so a warm-up would cost more than the recoveries it helps.
+   */
+  boolean isLightWorker() {
+    return roundNanos > 0 && !loopsWithTasks.isEmpty() && loopsWithSources.isEmpty();
+  }
+}
