@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscriptions {
   /** The edge-specific part. */
   interface Receiver {
+    /** All senders belong to one stage. */
     TaskId getSender(int edge);
 
     /** Forgets what belongs to the edge's previous subscription. */
@@ -71,6 +72,12 @@ final class Subscriptions {
       serialNumbers = Arrays.copyOf(serialNumbers, edgeCount);
     }
     followedPlacement = current;
+    if (previous != null
+        && edgeCount > 0
+        && edgeCount <= knownCount
+        && current.sharesStageWith(previous, receiver.getSender(0))) {
+      return;
+    }
     for (int edge = 0; edge < edgeCount; edge++) {
       TaskId sender = receiver.getSender(edge);
       int followedEpoch = previous == null || edge >= knownCount ? 0 : previous.getEpoch(sender);

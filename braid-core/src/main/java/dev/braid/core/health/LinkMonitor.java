@@ -7,13 +7,17 @@ import dev.braid.core.health.WorkerHealth.SilentPeer;
 import dev.braid.core.placement.WorkerSession;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -42,10 +46,17 @@ final class LinkMonitor {
   private final ThreadMonitor network;
   private final HealthProber prober;
   private final String ownAddress;
-  private final Map<String, Integer> sessionsByAddress = new HashMap<>();
+
+  /** The other workers, in the order of hashed addresses, so that neighbors are in random racks. */
+  private final NavigableSet<String> ring =
+      new TreeSet<>(
+          Comparator.<String>comparingInt(address -> HashCommon.murmurHash3(address.hashCode()))
+              .thenComparing(Comparator.naturalOrder()));
+
   private final Map<String, MonitoredLink> links = new LinkedHashMap<>();
   private final List<MonitoredLink> neighbors = new ArrayList<>();
   private final SampleWindow recentRoundTripNanos = new SampleWindow(RECENT_SAMPLE_COUNT);
+  private Map<String, Integer> sessionsByAddress = new HashMap<>();
   private int neighborIndex;
   private long nextSampleNanos;
   private long nextNeighborProbeNanos;
@@ -63,9 +74,18 @@ final class LinkMonitor {
 
   /** Monitors links to {@code sessions} only. */
   void handleSessions(List<WorkerSession> sessions) {
-    sessionsByAddress.clear();
-    sessions.forEach(session -> sessionsByAddress.put(session.getNode().address(), session.id()));
-    sessionsByAddress.remove(ownAddress);
+    Map<String, Integer> previous = sessionsByAddress;
+    sessionsByAddress = new HashMap<>(2 * sessions.size());
+    for (WorkerSession session : sessions) {
+      String address = session.getNode().address();
+      if (!address.equals(ownAddress)) {
+        sessionsByAddress.put(address, session.id());
+        if (previous.remove(address) == null) {
+          ring.add(address);
+        }
+      }
+    }
+    previous.keySet().forEach(ring::remove);
     links
         .values()
         .removeIf(
@@ -154,23 +174,35 @@ final class LinkMonitor {
     return silenceNanos >= REPORTED_SILENCE_NANOS && silenceNanos < 2 * REPORTED_SILENCE_NANOS;
   }
 
-  /** The ring is in the order of hashed addresses, so that neighbors are in random racks. */
+  /** The successors of this worker on the ring come first, and its nearest predecessor last. */
   private void selectNeighbors() {
-    List<String> ring = new ArrayList<>(sessionsByAddress.keySet());
-    ring.add(ownAddress);
-    ring.sort(
-        Comparator.<String>comparingInt(address -> HashCommon.murmurHash3(address.hashCode()))
-            .thenComparing(Comparator.naturalOrder()));
     neighbors.forEach(link -> link.isNeighbor = false);
     neighbors.clear();
-    int ownIndex = ring.indexOf(ownAddress);
-    for (int distance = 1; distance < ring.size(); distance++) {
-      if (Math.min(distance, ring.size() - distance) <= NEIGHBORS_PER_SIDE) {
-        MonitoredLink link = getLink(ring.get((ownIndex + distance) % ring.size()));
-        link.isNeighbor = true;
-        neighbors.add(link);
+    NavigableSet<String> before = ring.headSet(ownAddress, false);
+    NavigableSet<String> after = ring.tailSet(ownAddress, false);
+    List<String> addresses = listNearest(after, before, NEIGHBORS_PER_SIDE);
+    List<String> predecessors =
+        listNearest(
+            before.descendingSet(),
+            after.descendingSet(),
+            Math.min(NEIGHBORS_PER_SIDE, ring.size() - addresses.size()));
+    Collections.reverse(predecessors);
+    addresses.addAll(predecessors);
+    for (String address : addresses) {
+      MonitoredLink link = getLink(address);
+      link.isNeighbor = true;
+      neighbors.add(link);
+    }
+  }
+
+  private static List<String> listNearest(Set<String> first, Set<String> second, int maxCount) {
+    List<String> nearest = new ArrayList<>();
+    for (Set<String> part : List.of(first, second)) {
+      for (Iterator<String> each = part.iterator(); nearest.size() < maxCount && each.hasNext(); ) {
+        nearest.add(each.next());
       }
     }
+    return nearest;
   }
 
   private MonitoredLink getLink(String address) {

@@ -32,6 +32,11 @@ public interface JobPlacement {
     return epochSum;
   }
 
+  /** Returns true only if no task of the stage of {@code task} differs in {@code other}. */
+  default boolean sharesStageWith(JobPlacement other, TaskId task) {
+    return false;
+  }
+
   default TopicClaim getClaim(int sinkIndex) {
     return TopicClaim.INITIAL;
   }

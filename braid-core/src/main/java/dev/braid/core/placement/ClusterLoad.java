@@ -1,8 +1,11 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
+import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,20 +55,26 @@ final class ClusterLoad {
       rackSizes[rackIndex]++;
       workers.put(session.id(), createWorker(session, rackIndex, maxRampFactor));
     }
+    boolean isLargeCluster = isLargeCluster(state);
     for (JobState job : state.getJobs()) {
       if (job.isRunning()) {
         Int2ObjectLinkedOpenHashMap<Stage> jobStages = new Int2ObjectLinkedOpenHashMap<>();
         for (TaskPlacement placement : job.listPlacements()) {
           countExistingTask(
               jobStages.computeIfAbsent(
-                  TaskTable.getStageKey(placement.task()), key -> new Stage()),
+                  TaskTable.getStageKey(placement.task()),
+                  key ->
+                      new Stage(
+                          isLargeCluster ? countGroups(job.getTopology(), placement.task()) : 1,
+                          racks.size(),
+                          workers.size())),
               placement);
         }
         stages.addAll(jobStages.values());
       }
     }
     stages.sort(Comparator.comparing(stage -> stage.getKind() != TaskKind.SOURCE));
-    sourcePool = isLargeCluster(state) ? createSourcePool(state) : null;
+    sourcePool = isLargeCluster ? createSourcePool(state) : null;
   }
 
   /** Returns the step of utilizations that contains {@code utilization}. */
@@ -121,6 +130,15 @@ final class ClusterLoad {
         && 2 * workerCount >= LARGE_CLUSTER_WORKER_COUNT;
   }
 
+  /** The owners of a view with several sinks are grouped for the first one. */
+  private static int countGroups(JobTopology job, TaskId task) {
+    return IntStream.range(0, task.kind() == TaskKind.AGGREGATE ? job.results().size() : 0)
+        .filter(sink -> job.plan().sinks().get(sink).view() == task.stage())
+        .map(new KeyRouter(job)::countOwnerGroups)
+        .findFirst()
+        .orElse(1);
+  }
+
   private SourcePool createSourcePool(ClusterState state) {
     List<TaskPlacement> sources =
         stages.stream()
@@ -140,7 +158,7 @@ final class ClusterLoad {
     WorkerLoad worker = findWorker(placement.session());
     if (worker != null) {
       worker.removeTask(placement.loop(), getCost(placement));
-      stage.addToCounts(worker, placement.loop(), -1);
+      stage.addToCounts(placement.task(), worker, placement.loop(), -1);
     }
   }
 
@@ -155,7 +173,7 @@ final class ClusterLoad {
             : selectLoop(stage, worker, cost);
     worker.addTask(placement.task(), loop, cost);
     worker.countRestore(cost);
-    stage.addToCounts(worker, loop, 1);
+    stage.addToCounts(placement.task(), worker, loop, 1);
     return placement.startNextEpoch(worker.getSessionId(), loop);
   }
 
@@ -183,6 +201,7 @@ final class ClusterLoad {
             / RAMP_STEP_COUNT;
     return new WorkerLoad(
         session,
+        workers.size(),
         rackIndex,
         measurement,
         table.computeRelativeSpeed(measurement.speed()),
@@ -201,7 +220,7 @@ final class ClusterLoad {
     LoadTable.MeasuredTask measured = table.findTask(placement.getKey());
     TaskCost cost = computeCost(measured);
     worker.addTask(placement.task(), loop, cost);
-    stage.addToCounts(worker, loop, 1);
+    stage.addToCounts(placement.task(), worker, loop, 1);
     boolean hasJustArrived = measured != null && measured.session() != worker.getSessionId();
     if (move != null || hasJustArrived || !placement.isFenced()) {
       worker.countRestore(cost);

@@ -40,6 +40,11 @@ public final class JobState implements JobPlacement {
   }
 
   @Override
+  public boolean sharesStageWith(JobPlacement other, TaskId task) {
+    return other instanceof JobState job && tasks.sharesStageWith(job.tasks, task);
+  }
+
+  @Override
   public CheckpointRecord getCheckpointRecord(TaskId task) {
     return tasks.getCheckpointRecord(task);
   }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Rebalancer {
   private static final Comparator<Choice> PREFERENCE =
       Comparator.comparing(Choice::hasRunOnTarget)
+          .thenComparing(Choice::joinsGroup)
+          .thenComparing(Choice::isAloneInGroup)
           .thenComparingDouble(Choice::stageSurplus)
           .thenComparingDouble(choice -> choice.donor().getTasksPerCapacity())
           .thenComparingDouble(choice -> -choice.cost().totalCores());
@@ -36,13 +38,21 @@ public final class Rebalancer {
 
   private record Totals(long taskCount, double capacity) {}
 
-  /** A task that could move, and how many more of its stage per capacity its worker would have. */
+  /**
+   * A task that could move.
+   *
+   * @param joinsGroup whether the target has other owners of the task's sink
+   * @param isAloneInGroup whether the task is the donor's only owner of that sink
+   * @param stageSurplus how many more tasks of the stage per capacity the donor would have
+   */
   private record Choice(
       Stage stage,
       TaskPlacement task,
       TaskCost cost,
       WorkerLoad donor,
       boolean hasRunOnTarget,
+      boolean joinsGroup,
+      boolean isAloneInGroup,
       double stageSurplus) {}
 
   /**
@@ -115,6 +125,8 @@ public final class Rebalancer {
                 load.getCost(task),
                 donor,
                 hasRunOnTarget.test(task),
+                stage.countTasksInGroup(receiver, task.task()) > 0,
+                stage.countTasksInGroup(donor, task.task()) == 1,
                 stage.computeTasksPerCapacity(donor) - receiverDensity);
         if ((best == null || PREFERENCE.compare(choice, best) > 0)
             && isPermitted(choice, receiver)) {

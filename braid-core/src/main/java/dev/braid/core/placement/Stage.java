@@ -1,50 +1,82 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tasks of one kind in one view of a job, and their counts on the candidates. */
 final class Stage {
   private final List<TaskPlacement> tasks = new ArrayList<>();
-  private final Int2IntOpenHashMap countsByRack = new Int2IntOpenHashMap();
-  private final Int2IntOpenHashMap countsBySession = new Int2IntOpenHashMap();
+  private final int groupCount;
+  private final int[] countsByRack;
+  private final int[] countsByWorker;
   private final Long2IntOpenHashMap countsByLoop = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap countsByGroup = new Long2IntOpenHashMap();
 
-  /** Returns the placements as they were before this round. */
+  /**
+   * Tasks whose indexes are congruent modulo {@code groupCount} feed the same sink tasks, and
+   * should share few workers. It divides the number of tasks, and is 1 for a stage without groups.
+   */
+  Stage(int groupCount, int rackCount, int workerCount) {
+    this.groupCount = groupCount;
+    countsByRack = new int[rackCount];
+    countsByWorker = new int[workerCount];
+  }
+
+  /** Returns the placements as they were before this round, in the order of their indexes. */
   List<TaskPlacement> getTasks() {
     return tasks;
+  }
+
+  Stream<TaskPlacement> streamTasksByGroup() {
+    int groupSize = tasks.size() / groupCount;
+    return IntStream.range(0, tasks.size())
+        .mapToObj(rank -> tasks.get(rank % groupSize * groupCount + rank / groupSize));
   }
 
   TaskKind getKind() {
     return tasks.get(0).task().kind();
   }
 
+  boolean hasGroups() {
+    return groupCount > 1;
+  }
+
   int countTasks(WorkerLoad worker) {
-    return countsBySession.get(worker.getSessionId());
+    return countsByWorker[worker.getIndex()];
   }
 
   int countTasks(WorkerLoad worker, int loop) {
-    return countsByLoop.get(packLoopKey(worker, loop));
+    return countsByLoop.get(packKey(worker, loop));
   }
 
   int countTasksInRack(WorkerLoad worker) {
-    return countsByRack.get(worker.getRackIndex());
+    return countsByRack[worker.getRackIndex()];
+  }
+
+  /** Returns the worker's number of tasks in the group of {@code task}, or 0 without groups. */
+  int countTasksInGroup(WorkerLoad worker, TaskId task) {
+    return hasGroups() ? countsByGroup.get(packKey(worker, task.index() % groupCount)) : 0;
   }
 
   double computeTasksPerCapacity(WorkerLoad worker) {
     return countTasks(worker) / worker.getCapacity();
   }
 
-  void addToCounts(WorkerLoad worker, int loop, int increment) {
-    countsByRack.addTo(worker.getRackIndex(), increment);
-    countsBySession.addTo(worker.getSessionId(), increment);
-    countsByLoop.addTo(packLoopKey(worker, loop), increment);
+  void addToCounts(TaskId task, WorkerLoad worker, int loop, int increment) {
+    countsByRack[worker.getRackIndex()] += increment;
+    countsByWorker[worker.getIndex()] += increment;
+    countsByLoop.addTo(packKey(worker, loop), increment);
+    if (hasGroups()) {
+      countsByGroup.addTo(packKey(worker, task.index() % groupCount), increment);
+    }
   }
 
-  private static long packLoopKey(WorkerLoad worker, int loop) {
-    return (long) worker.getSessionId() * WorkerRegistration.MAX_LOOP_COUNT + loop;
+  private static long packKey(WorkerLoad worker, int number) {
+    return (long) worker.getIndex() << Integer.SIZE | number;
   }
 }

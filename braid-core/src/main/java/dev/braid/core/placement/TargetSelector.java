@@ -25,7 +25,7 @@ final class TargetSelector {
    */
   private static final double FIRST_SOURCE_SPEED_FACTOR = 0.25;
 
-  private static final int CRITERION_COUNT = 9;
+  private static final int CRITERION_COUNT = 10;
 
   /** A task that needs this much of an event loop gains from an idle one on a saturated machine. */
   private static final double MIN_HOT_TASK_CORES = 0.05;
@@ -109,10 +109,16 @@ final class TargetSelector {
       criteria[2] = isPartial ? rackDensity : 0;
       criteria[3] = Math.floor(worker.getRestoreCount() / restoreLimits[index]);
       criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
-      criteria[5] = slowness;
-      criteria[6] = stageDensity;
-      criteria[7] = rackDensity;
-      criteria[8] = worker.getTasksPerCapacity();
+      // The group must not slow the recovery, so it counts only where the task restores alone.
+      boolean isIdleGroupMember =
+          worker.getRestoreCount() == 0
+              && restoreLimits[index] >= 1
+              && stage.countTasksInGroup(worker, task.task()) > 0;
+      criteria[5] = isIdleGroupMember ? 0 : 1;
+      criteria[6] = slowness;
+      criteria[7] = stageDensity;
+      criteria[8] = rackDensity;
+      criteria[9] = worker.getTasksPerCapacity();
       if (best == null || Arrays.compare(criteria, bestCriteria) < 0) {
         best = worker;
         System.arraycopy(criteria, 0, bestCriteria, 0, CRITERION_COUNT);

@@ -2,6 +2,7 @@ package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.TargetSelector.Cause;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -51,8 +53,13 @@ public final class TaskPlacer {
    */
   public List<TaskPlacement> placeTasks(Predicate<TaskPlacement> needsWorker, int maxTaskCount) {
     List<SelectedTask> selected = streamTasks(needsWorker).limit(maxTaskCount).toList();
+    // A full batch of tasks without workers belongs to a job that resumes, or to a huge loss.
+    boolean isFullBatch =
+        selected.size() == maxTaskCount
+            && selected.stream().noneMatch(task -> task.placement().isAssigned());
     boolean comparesLoads =
         hasLoadedCandidate()
+            && !(isFullBatch && load.isLargeCluster())
             && (long) selected.size() * load.listWorkers().size() <= MAX_COMPARISON_COUNT;
     List<TaskPlacement> placements = new ArrayList<>();
     List<SelectedTask> restoredTasks = new ArrayList<>();
@@ -73,12 +80,7 @@ public final class TaskPlacer {
         Comparator.comparing((SelectedTask task) -> task.stage().getKind() != TaskKind.SOURCE)
             .thenComparing(SelectedTask.HEAVIEST_FIRST));
     restoredTasks.forEach(task -> assignByLoad(task, Cause.REMOVAL).ifPresent(placements::add));
-    countedTasks.forEach(
-        (stage, tasks) -> {
-          StageBalancer balancer =
-              new StageBalancer(load, stage, load.listTargets(stage, tasks.get(0).epoch() > 0));
-          tasks.forEach(task -> placements.add(balancer.assignTask(task)));
-        });
+    countedTasks.forEach((stage, tasks) -> placements.addAll(assignByCounts(stage, tasks)));
     return placements;
   }
 
@@ -125,9 +127,23 @@ public final class TaskPlacer {
     return load.getStages().stream()
         .flatMap(
             stage ->
-                stage.getTasks().stream()
+                stage
+                    .streamTasksByGroup()
                     .filter(filter)
                     .map(task -> new SelectedTask(stage, task, load.getCost(task))));
+  }
+
+  private List<TaskPlacement> assignByCounts(Stage stage, List<TaskPlacement> tasks) {
+    boolean isRecovery = tasks.get(0).epoch() > 0;
+    List<WorkerLoad> workers = load.listTargets(stage, isRecovery);
+    Queue<TaskPlacement> remaining = new ArrayDeque<>(tasks);
+    List<TaskPlacement> placements = new ArrayList<>();
+    if (stage.hasGroups()) {
+      placements.addAll(GroupBalancer.assignTasks(load, stage, workers, remaining));
+    }
+    StageBalancer balancer = new StageBalancer(load, stage, workers);
+    remaining.forEach(task -> placements.add(balancer.assignTask(task)));
+    return placements;
   }
 
   private Optional<TaskPlacement> assignByLoad(SelectedTask task, Cause cause) {

@@ -95,6 +95,11 @@ final class TaskTable {
     return getField(task, EPOCH);
   }
 
+  /** An update copies the array of each stage that it touches. */
+  boolean sharesStageWith(TaskTable other, TaskId task) {
+    return getStage(getStageKey(task)) == other.getStage(getStageKey(task));
+  }
+
   int getSession(TaskId task) {
     return getField(task, SESSION);
   }

@@ -16,6 +16,7 @@ final class WorkerLoad {
   private static final double MAX_HEADROOM = 0.5;
 
   private final WorkerSession session;
+  private final int index;
   private final int rackIndex;
   private final LoadMeasurement measurement;
   private final double speed;
@@ -34,6 +35,7 @@ final class WorkerLoad {
   /** {@code speed} is relative to the median worker. The utilization starts without any task. */
   WorkerLoad(
       WorkerSession session,
+      int index,
       int rackIndex,
       LoadMeasurement measurement,
       double speed,
@@ -41,6 +43,7 @@ final class WorkerLoad {
       boolean isSaturated) {
     this.isSaturated = isSaturated;
     this.session = session;
+    this.index = index;
     this.rackIndex = rackIndex;
     this.measurement = measurement;
     this.speed = speed;
@@ -54,6 +57,11 @@ final class WorkerLoad {
 
   int getSessionId() {
     return session.id();
+  }
+
+  /** Returns the worker's index among the candidates. */
+  int getIndex() {
+    return index;
   }
 
   String getRack() {

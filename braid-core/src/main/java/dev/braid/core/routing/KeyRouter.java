@@ -92,9 +92,14 @@ public final class KeyRouter {
     return listAggregates(view, owner -> isConnected(owner, sinkTask));
   }
 
+  /** Returns the modulus by which congruent owners feed the same partitions of {@code sink}. */
+  public int countOwnerGroups(int sink) {
+    return computeGcd(parallelism.aggregateCount(), countResultPartitions(sink));
+  }
+
   private boolean isConnected(TaskId owner, TaskId sinkTask) {
     int partitionCount = countResultPartitions(sinkTask.stage());
-    int modulus = computeGcd(parallelism.aggregateCount(), partitionCount);
+    int modulus = countOwnerGroups(sinkTask.stage());
     int taskCount = results.get(sinkTask.stage()).taskCount();
     for (int partition = sinkTask.index(); partition < partitionCount; partition += taskCount) {
       if (partition % modulus == owner.index() % modulus) {

@@ -27,6 +27,8 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TaskPlacerTest {
   private static final int SPEED = 1000;
@@ -48,6 +50,7 @@ class TaskPlacerTest {
           },
           sessionId -> newSessionIds.contains(sessionId) ? 0 : Long.MAX_VALUE);
   private ClusterState state = ClusterState.EMPTY;
+  private int sinkTaskCount = 4;
 
   @Test
   void everyStageIsBalancedOverWorkersAndOverTheirLoops() {
@@ -176,6 +179,36 @@ class TaskPlacerTest {
 
     assertThat(rebalanceTasks(273)).hasSize(2).allMatch(task -> task.kind() == TaskKind.SOURCE);
     assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(task -> task.kind() == TaskKind.SOURCE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, 24, 2400, 32", "1900, 127, 19500, 250"})
+  void ownersOfOneSinkShareFewWorkersThroughALostRackAndItsReplacement(
+      int workerCount, int rackCount, int aggregateCount, int sinkTaskCount) {
+    this.sinkTaskCount = sinkTaskCount;
+    addWorkers(workerCount, rackCount, 1);
+    addSourceWorkers(32);
+    addJob(64, aggregateCount);
+    long pairCount = countWorkerAndSinkPairs();
+    assertThat(pairCount).isLessThanOrEqualTo(2L * (workerCount + sinkTaskCount));
+    assertThat(countTasks(TaskKind.AGGREGATE, TaskPlacement::session).values())
+        .hasSize(workerCount)
+        .allMatch(count -> count == 10 || count == 11);
+
+    revokeAndPlace(session -> session.getNode().rack().equals("rack-0"));
+    int lostCount = countRestores().size();
+    assertThat(countRestores().values()).containsOnly(1L);
+    assertThat(countWorkerAndSinkPairs()).isLessThan(pairCount + lostCount / 2);
+
+    StateDraft draft = new StateDraft(state);
+    state.getSessions().stream()
+        .filter(WorkerSession::isRevoked)
+        .forEach(session -> draft.fenceSession(session.id()));
+    state = draft.getState();
+    int rackSize = (workerCount + rackCount - 1) / rackCount;
+    addWorkers(rackSize, 1, 1);
+    IntStream.rangeClosed(1, rackSize).forEach(index -> rebalanceTasks(workerCount + 32 + index));
+    assertThat(countWorkerAndSinkPairs()).isLessThan(pairCount + lostCount / 4);
   }
 
   @Test
@@ -324,6 +357,17 @@ class TaskPlacerTest {
     return movedTasks;
   }
 
+  /** Each pair of a worker with owners and one of their sink tasks has packets of its own. */
+  private long countWorkerAndSinkPairs() {
+    return state.listPlacements().stream()
+        .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
+        .map(
+            task ->
+                List.of(task.session(), task.task().stage(), task.task().index() % sinkTaskCount))
+        .distinct()
+        .count();
+  }
+
   private TaskPlacer createPlacer() {
     return new TaskPlacer(state, state.listActiveSessions(), loads);
   }
@@ -381,7 +425,8 @@ class TaskPlacerTest {
 
   private void addJob(int sourceCount, int aggregateCount) {
     StateDraft draft = new StateDraft(state);
-    ResultTopic results = new ResultTopic("results", Collections.nCopies(4, 0L), 4);
+    ResultTopic results =
+        new ResultTopic("results", Collections.nCopies(sinkTaskCount, 0L), sinkTaskCount);
     JobTopology topology =
         new JobTopology(
             draft.allocateJobId(),
