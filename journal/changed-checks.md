@@ -397,3 +397,7 @@ These tests were never in a release. They changed with [the timeout of 1 s](inpu
 
 `AbandonedReadTest.closedScanRetriesNoGet` counts all GETs, and the [refill](bugs/full-disk-leaves-cache-empty.md) of its erased segments now sends some.
 Its disk therefore reports no room. The assertion is unchanged.
+
+## The scan for the last input positions
+
+A sink's first scan request now reads its last header. `SinkCatchUpTest.failNextScanRequest` let that one succeed, and so interrupted the long scan before it had begun. It now waits for the long scan's first request. Its limits are unchanged.

@@ -127,7 +127,7 @@ With an equal version and another value they seem to be, but an upgrade can chan
 
 - **Origin.** A receiver notes the offset and leader epoch of each partition's last frame with entries (`AppliedPositions`). A row frame carries those that have changed since the edge's
   last frame, and an owner adds those of its partial tasks. A frame thus has at most one position for each event since the last one. The earlier estimate of 1 GB/s had assumed all partitions in each frame.
-- **Storage.** The sink merges its frames' positions into one header on the transaction's first record that has room. That adds no request, marker or permission, which a group offset or a second topic would.
+- **Storage.** The sink merges its frames' positions into a header on the transaction's last record in each partition. That adds no request, marker or permission, which a group offset or a second topic would.
 - **Check.** The version check's scan reads the headers. The sink asks Kafka where each position's leader epoch has ended, but only in partitions whose source has reported a new leader (`PublishedInputCheck`).
   It leaves a partition to its source if that has reported or skipped a loss, because a stopped sink would prevent an exact skip.
 
@@ -137,12 +137,23 @@ By calculation, a position takes about 7 bytes. At 3M events/s that is at most 2
 
 **Test.** `TruncationScheduleTest.newEventsThatReachThePublishedVersionHideNoLoss` was an expected failure. `InputTruncationIT` runs a clean and a lossy restart of a real broker, and `specs/version-check.pml` is the model.
 
+### Compaction
+
+The first version wrote only the positions since the last transaction, on its first record. Compaction removes that record once its key has a later one, which another owner can write while the owner of the lost events is down.
+
+- Every header now repeats the newest position of each partition (`PublishedPositions`), and compaction never removes a partition's last record.
+- A starting sink reads its partitions' last headers before it subscribes (`LastPositionsScan`), which takes one more fetch. With the header on the first record, that scan read up to a whole
+  transaction, and three tests of scan lengths failed, one with 692 records against a limit of 300. On the last record it reads four offsets.
+- A position of an earlier leader epoch cannot simply be replaced, and keeping all would grow with every election. The sink repeats it until Kafka has shown that it precedes its epoch's end.
+  Dropping it by time was rejected, because a sink does not know whether every owner has been checked since.
+
+`min.compaction.lag.ms` would only have bounded the outage that is safe. The test is `TruncationScheduleTest.compactionHidesNoLoss`.
+
 ### What the positions leave
 
 Only versions are compared in these cases, so new events can still hide a loss.
 
-- An earlier release wrote the records, or no record of the transaction had room for the header. The topic then has no other evidence.
-- Compaction has removed the record with the header, and no later header names its partition. Repeating all positions in each header would narrow that, and reading the last header at a sink's start would close it.
+- An earlier release wrote the records, or the transaction's last record had no room for the header. The topic then has no other evidence.
 - An owner has the lost events in a partial task's row, and its own cursor still trails them. It keeps running, or its checkpoint follows the header, so no scan reads that header.
   The fix is to report such a position to the source like a cursor, and to store it in the owner's checkpoint.
 

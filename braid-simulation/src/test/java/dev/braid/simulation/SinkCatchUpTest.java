@@ -147,12 +147,15 @@ class SinkCatchUpTest {
     ResultPartitionFaults.truncatePartition(job.simulation, job.sink, 0, 100);
   }
 
-  /** Lets one request succeed, and holds the next until the sink initializes its producer again. */
+  /**
+   * Lets one request of the long scan succeed, and holds the next until the sink initializes its
+   * producer again.
+   */
   private void failNextScanRequest() {
     long scannedCount = job.countPath(SCANNED_RECORDS);
-    var requests = job.holdKafkaRequests(job.sink, "scan");
-    job.runUntilHeld(requests);
-    requests.releaseItems();
+    // The scan for the last input positions comes first, and reads at most four records.
+    job.simulation.runUntil(
+        "the long scan has read records", () -> job.countPath(SCANNED_RECORDS) > scannedCount + 4);
     var nextRequests = job.holdKafkaRequests(job.sink, "scan");
     var initializations = job.holdKafkaRequests(job.sink, "initialize");
     job.runUntilHeld(initializations);

@@ -7,6 +7,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -554,6 +555,54 @@ class TruncationScheduleTest {
     assertReadsWaitForSinkFailure();
   }
 
+  /** The restarted sink writes another owner's rows before the owner of the lost events returns. */
+  @Test
+  void compactionHidesNoLoss() {
+    job = new ScriptedJob(options -> options.sinkTaskCount = 1);
+    job.produceKeyEvents(2);
+    job.produceColdEvents(0, 20);
+    job.simulation.runFor(SECOND);
+    // After a notice, the other owner's cursor would show the loss.
+    var notices =
+        job.simulation
+            .getNetwork()
+            .getInterceptor()
+            .holdItems(
+                packet ->
+                    ScriptedJob.containsMessage(
+                        packet, header -> header.type() == MessageType.DELTA_NOTICES));
+    loseEventsOfKey(2, true);
+    var ownerRequests = job.holdStoreRequests(job.owner, "list", "");
+    notices.dropItems();
+    var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+    int compactedRecordCount = logs.getCommittedRecordCount();
+    job.produceKeyEvents(6);
+    job.produceColdEvents(1, 20);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(logs.getCommittedRecordCount()).isGreaterThan(compactedRecordCount);
+
+    logs.removeInputPositions(compactedRecordCount);
+    ownerRequests.releaseItems();
+
+    assertReadsWaitForSinkFailure();
+  }
+
+  @Test
+  void positionOfAnEarlierLeaderEpochIsWrittenOnlyUntilItIsChecked() {
+    job.produceKeyEvents(1);
+    job.assertConverges();
+    for (int electionCount = 0; electionCount < 3; electionCount++) {
+      job.getInputLog().electLeader();
+      job.produceKeyEvents(1);
+      job.assertConverges();
+    }
+    job.produceKeyEvents(1);
+    job.assertConverges();
+
+    var logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), job.sink);
+    assertThat(logs.readLastInputPositions()).singleElement().returns(5L, InputPosition::offset);
+  }
+
   /** The lost events have reached the owner only in a partial task's row. */
   @Test
   void newEventsHideNoLossOfSplitEvents() {
@@ -641,8 +690,8 @@ class TruncationScheduleTest {
     var topology = job.simulation.getTopology();
     topology.listTasks().stream()
         .filter(task -> task.kind() == TaskKind.SINK)
-        .forEach(
-            task -> job.simulation.getKafka().getResultLogs(topology, task).removeInputPositions());
+        .map(task -> job.simulation.getKafka().getResultLogs(topology, task))
+        .forEach(logs -> logs.removeInputPositions(logs.getCommittedRecordCount()));
   }
 
   private void assertReadsWaitForSinkFailure() {

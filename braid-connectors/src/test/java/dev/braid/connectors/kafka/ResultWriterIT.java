@@ -89,7 +89,7 @@ class ResultWriterIT extends SingleBrokerTestBase {
     KafkaFixture.<Long>waitForResult(callback -> writer.scanRecords(start, end, visitor, callback));
 
     assertThat(visited)
-        .containsExactly("a", "first", "b", "a", "b", "a", "b", "a", "y".repeat(300), "b", "c");
+        .containsExactly("a", "b", "first", "a", "b", "a", "b", "a", "b", "y".repeat(300), "c");
     assertThat(fixture.consumeValues(topic, 0))
         .containsExactly("a", "b", "a", "b", "a", "b", "a", "b", "c");
   }

@@ -29,8 +29,8 @@ public final class ResultBatch {
   private byte[] inputPositions = new byte[0];
 
   /**
-   * Sets the bytes that each of the batch's transactions stores with its first record that has room
-   * for them. If they are empty, nothing is stored.
+   * Sets the bytes that each of the batch's transactions stores with its last record in each
+   * partition, if that has room for them. If they are empty, nothing is stored.
    */
   public void setInputPositions(byte[] inputPositions) {
     this.inputPositions = inputPositions;

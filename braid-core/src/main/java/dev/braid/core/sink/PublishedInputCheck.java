@@ -12,6 +12,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +36,10 @@ final class PublishedInputCheck {
 
   void addPosition(InputPosition position) {
     uncheckedPositions.addPosition(position);
+  }
+
+  Collection<InputPosition> getUncheckedPositions() {
+    return uncheckedPositions.getPositions();
   }
 
   boolean hasUncheckedPosition(BitSet partitions) {
@@ -105,7 +110,7 @@ final class PublishedInputCheck {
    * Returns whether the partition's source has reported a loss, or has skipped one after {@code
    * position}. Stopping the sink too would prevent a skip that lowers no row (R14).
    */
-  private boolean isLossHandledBySource(InputPosition position) {
+  boolean isLossHandledBySource(InputPosition position) {
     TaskId source = new TaskId(TaskKind.SOURCE, findGroup(), position.partition());
     return context.getPlacement().findInputLoss(source).isPresent()
         || JobOffsets.getGeneration(position.offset())

@@ -2,7 +2,6 @@ package dev.braid.core.sink;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
-import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.connector.ResultBatch;
@@ -44,9 +43,6 @@ final class ResultEncoder {
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
 
-  /** The positions of the frames since the last batch with a record. */
-  private final InputPositionSet unwrittenPositions = new InputPositionSet();
-
   ResultEncoder(JobTopology topology, TaskId task, VersionHasher hasher) {
     this.hasher = hasher;
     this.sink = task.stage();
@@ -72,7 +68,6 @@ final class ResultEncoder {
     boolean[] hasLowerVersion = {false};
     while (frameEntries.size() < frames.size() && batch.getSizeBytes() < maxBytes) {
       SinkFrame sinkFrame = frames.get(frameEntries.size());
-      sinkFrame.frame().inputPositions().forEach(unwrittenPositions::addPosition);
       entries.clear();
       long startBytes = batch.getSizeBytes();
       EntryCodec.readEntries(
@@ -106,12 +101,6 @@ final class ResultEncoder {
             }
           });
       frameEntries.add(entries.toByteArray());
-    }
-    if (batch.getRecordCount() > 0 && !unwrittenPositions.getPositions().isEmpty()) {
-      ByteWriter positions = new ByteWriter();
-      InputPosition.writeList(unwrittenPositions.getPositions(), positions);
-      batch.setInputPositions(positions.toByteArray());
-      unwrittenPositions.getPositions().clear();
     }
     return new Transaction(batch, frameEntries, hasLowerVersion[0]);
   }

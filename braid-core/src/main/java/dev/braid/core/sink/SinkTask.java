@@ -7,6 +7,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.RowFrame;
 import dev.braid.core.connector.RecordSizeLimit;
@@ -28,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -74,6 +76,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
 
   private final SnapshotFilter filter;
   private final VersionCheck versionCheck;
+  private final PublishedPositions inputPositions;
   private final PoolAccount memory;
   private final long[] unconfirmedFrameBytes;
   private final long commitIntervalNanos;
@@ -135,6 +138,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
             owners,
             this::addReadyFrame,
             this::handleScanFailure);
+    this.inputPositions = new PublishedPositions(context);
     this.versionCheck = new VersionCheck(context, writer, owners, scanStepCount, this);
   }
 
@@ -213,6 +217,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
             deadline,
             filter.maybeStartScan(nowNanos, this::isInOpenTransaction, expectsFirstFrames));
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
+    deadline = Math.min(deadline, inputPositions.step(nowNanos));
     if (state == SinkState.ENCODED) {
       commitBatch(Objects.requireNonNull(encoded));
     }
@@ -272,6 +277,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   public void close() {
     filter.close();
     versionCheck.close();
+    inputPositions.close();
     writer.close();
   }
 
@@ -291,8 +297,20 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
             position ->
                 checkedWriter.findTruncation(
                     filter.hasScans() ? scannedPosition : ResultPosition.NONE,
-                    createWriteCallback(retained -> subscribeToOwners(retained.isNone())))));
+                    createWriteCallback(retained -> readInputPositions(retained.isNone())))));
     return Clock.NEVER;
+  }
+
+  private void readInputPositions(boolean areScansValid) {
+    Callback<Collection<InputPosition>> callback =
+        Callback.of(
+            positions -> {
+              inputPositions.addStoredPositions(positions);
+              subscribeToOwners(areScansValid);
+            },
+            this::handleWriteFailure);
+    new LastPositionsScan(context, writer, checkedWriter.getPosition().offsets(), callback)
+        .startScan();
   }
 
   private void subscribeToOwners(boolean areScansValid) {
@@ -392,6 +410,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     if (isConfirmedImmediately(frame)) {
       lingerEndNanos = Math.min(lingerEndNanos, context.getNanos() + MAX_IMMEDIATE_LINGER_NANOS);
     }
+    frame.frame().inputPositions().forEach(inputPositions::addPosition);
     readyFrames.add(frame);
   }
 
@@ -473,6 +492,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       return;
     }
     transitionTo(SinkState.COMMITTING);
+    batch.setInputPositions(inputPositions.encodePositions());
     long[] startOffsets = checkedWriter.getPosition().offsets();
     checkedWriter.commitBatch(
         batch,

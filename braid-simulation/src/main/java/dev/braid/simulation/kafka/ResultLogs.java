@@ -1,5 +1,7 @@
 package dev.braid.simulation.kafka;
 
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
@@ -10,6 +12,7 @@ import dev.braid.simulation.runtime.Violation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -98,16 +101,35 @@ public final class ResultLogs {
             partitionIndex, endOffsets[partitionIndex]++, key, first.value(), NO_POSITIONS));
   }
 
-  /** Makes the committed records equal those of an earlier release. */
-  public void removeInputPositions() {
-    committedRecords.replaceAll(
-        record ->
-            new ResultRecord(
-                record.partitionIndex(),
-                record.offset(),
-                record.key(),
-                record.value(),
-                NO_POSITIONS));
+  /** Returns the positions in the last committed record that has any. */
+  public List<InputPosition> readLastInputPositions() {
+    return committedRecords.stream()
+        .map(ResultRecord::inputPositions)
+        .filter(positions -> positions.length > 0)
+        .reduce((earlier, later) -> later)
+        .map(positions -> InputPosition.readList(new ByteReader(positions)))
+        .orElse(List.of());
+  }
+
+  public int getCommittedRecordCount() {
+    return committedRecords.size();
+  }
+
+  /**
+   * Removes the positions of the first {@code recordCount} committed records. An earlier release
+   * wrote none, and a compaction can remove the records that have them.
+   */
+  public void removeInputPositions(int recordCount) {
+    committedRecords
+        .subList(0, recordCount)
+        .replaceAll(
+            record ->
+                new ResultRecord(
+                    record.partitionIndex(),
+                    record.offset(),
+                    record.key(),
+                    record.value(),
+                    NO_POSITIONS));
   }
 
   /** Shows all committed records to the listener again. */
@@ -145,13 +167,19 @@ public final class ResultLogs {
   }
 
   void appendBatch(ResultBatch batch) {
+    Map<Integer, Integer> remainingCounts = new HashMap<>();
+    batch.readRecords(
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            remainingCounts.merge(partition, 1, Integer::sum));
     batch.readRecords(
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
             appendRecord(
                 partition,
                 Arrays.copyOfRange(bytes, keyOffset, keyOffset + keyLength),
                 Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueLength),
-                openRecords.isEmpty() ? batch.getInputPositions() : NO_POSITIONS));
+                remainingCounts.merge(partition, -1, Integer::sum) == 0
+                    ? batch.getInputPositions()
+                    : NO_POSITIONS));
   }
 
   private void appendRecord(int partition, byte[] key, byte[] value, byte[] inputPositions) {

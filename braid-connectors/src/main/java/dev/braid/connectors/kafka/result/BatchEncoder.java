@@ -30,7 +30,8 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
  *          key length | key | value length | value | header count: 0
  * </pre>
  *
- * <p>One record of a transaction has the header {@link #INPUT_POSITIONS_HEADER} instead of none.
+ * <p>A transaction's last record in each partition has the header {@link #INPUT_POSITIONS_HEADER}
+ * instead of none.
  */
 final class BatchEncoder {
   static final byte[] INPUT_POSITIONS_HEADER = "braid.input".getBytes(StandardCharsets.UTF_8);
@@ -50,19 +51,28 @@ final class BatchEncoder {
   private final ProducerIdAndEpoch producer;
   private final long timestampMillis;
   private final int maxBatchBytes;
+  private final int topicBatchBytes;
+  private final byte[] lastHeaders;
   private final Queue<MemoryRecords> batches = new ArrayDeque<>();
   private long expectedRemainingBytes;
   private ByteWriter batch = new ByteWriter(0);
   private int batchRecordCount;
+  private int remainingRecordCount;
 
   /** Every transaction has a new producer epoch, so its sequence numbers start at zero. */
   private int baseSequence;
 
   private BatchEncoder(
-      ProducerIdAndEpoch producer, long timestampMillis, int maxBatchBytes, long expectedBytes) {
+      ProducerIdAndEpoch producer,
+      long timestampMillis,
+      int topicBatchBytes,
+      long expectedBytes,
+      byte[] headers) {
     this.producer = producer;
     this.timestampMillis = timestampMillis;
-    this.maxBatchBytes = maxBatchBytes;
+    this.maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
+    this.topicBatchBytes = topicBatchBytes;
+    this.lastHeaders = headers;
     this.expectedRemainingBytes = expectedBytes;
   }
 
@@ -78,27 +88,23 @@ final class BatchEncoder {
       long timestampMillis,
       int partitionCount,
       int topicBatchBytes) {
-    int maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
     long totalBytes = records.estimateBytes(limitBytes, MAX_RECORD_OVERHEAD_BYTES);
     Int2ObjectMap<BatchEncoder> encoders = new Int2ObjectOpenHashMap<>();
+    byte[] headers = encodeHeaders(records.getInputPositions());
     IntFunction<BatchEncoder> createEncoder =
         partition ->
-            new BatchEncoder(producer, timestampMillis, maxBatchBytes, totalBytes / partitionCount);
-    byte[][] unwrittenHeaders = {encodeHeaders(records.getInputPositions())};
+            new BatchEncoder(
+                producer, timestampMillis, topicBatchBytes, totalBytes / partitionCount, headers);
     records.readRecords(
         limitBytes,
-        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) -> {
-          byte[] headers = unwrittenHeaders[0];
-          if (EMPTY_HEADER.length + computeMaxRecordBytes(keyLength, valueLength, headers)
-              > topicBatchBytes) {
-            headers = NO_HEADERS;
-          } else {
-            unwrittenHeaders[0] = NO_HEADERS;
-          }
-          encoders
-              .computeIfAbsent(partition, createEncoder)
-              .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength, headers);
-        });
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            encoders.computeIfAbsent(partition, createEncoder).remainingRecordCount++);
+    records.readRecords(
+        limitBytes,
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            encoders
+                .get(partition)
+                .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength));
     Map<Integer, Queue<MemoryRecords>> batchesByPartition = new HashMap<>();
     encoders.forEach(
         (partition, encoder) -> {
@@ -146,12 +152,12 @@ final class BatchEncoder {
   }
 
   private void appendRecord(
-      byte[] bytes,
-      int keyOffset,
-      int keyLength,
-      int valueOffset,
-      int valueLength,
-      byte[] headers) {
+      byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+    boolean hasHeaders =
+        --remainingRecordCount == 0
+            && EMPTY_HEADER.length + computeMaxRecordBytes(keyLength, valueLength, lastHeaders)
+                <= topicBatchBytes;
+    byte[] headers = hasHeaders ? lastHeaders : NO_HEADERS;
     if (batchRecordCount > 0
         && batch.size() + computeMaxRecordBytes(keyLength, valueLength, headers) > maxBatchBytes) {
       finishBatch();
