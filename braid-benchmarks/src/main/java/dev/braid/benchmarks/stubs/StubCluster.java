@@ -248,7 +248,7 @@ final class StubCluster implements AutoCloseable {
     arguments.add(Braid.class.getName());
     arguments.addAll(command);
     arguments.addAll(List.of("--id=" + id, "--data-directory=" + directory.resolve(id)));
-    startJvm(id, role, arguments);
+    startJvm(id, role, /* keepsPriority= */ role == Role.COORDINATOR, arguments);
   }
 
   /** G1's write barriers and concurrent threads would take cores from the real nodes. */
@@ -256,6 +256,7 @@ final class StubCluster implements AutoCloseable {
     startJvm(
         Role.STUBS.idPrefix + firstIndex,
         Role.STUBS,
+        /* keepsPriority= */ count <= StubProcess.WORKERS_PER_RACK,
         List.of(
             "-XX:-UseG1GC",
             "-XX:+UseParallelGC",
@@ -266,8 +267,12 @@ final class StubCluster implements AutoCloseable {
             "--count=" + count));
   }
 
-  private void startJvm(String id, Role role, List<String> arguments) throws IOException {
+  private void startJvm(String id, Role role, boolean keepsPriority, List<String> arguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
+    if (options.lowersWorkerPriority && !keepsPriority) {
+      command.addAll(List.of("nice", "-n", "19"));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + directory.resolve("jvm.options"));
     command.add("-Xmx" + role.heapMebibytes + "m");

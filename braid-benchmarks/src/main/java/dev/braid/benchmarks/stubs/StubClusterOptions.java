@@ -40,6 +40,12 @@ final class StubClusterOptions {
       description = "Stores on MinIO, which must be on PATH, and not in a directory.")
   boolean usesMinio;
 
+  @Option(
+      names = "--nice-workers",
+      description =
+          "Lowers the priority of all workers but the two racks that measure grant_delay_ms.")
+  boolean lowersWorkerPriority;
+
   @Option(names = "--jvm-option", description = "An option for the JVMs of all real nodes.")
   List<String> jvmOptions = new ArrayList<>();
 

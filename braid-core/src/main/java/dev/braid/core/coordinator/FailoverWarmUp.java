@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * 100 ms for the JVM to load and link the planner's code (journal/proof-of-exit.md).
  */
 final class FailoverWarmUp {
+  /** With 2,000 workers it plans the loss of a rack, which also compiles the planner's loops. */
+  private static final int WORKERS_PER_REVOCATION = 128;
+
   private final Clock clock;
   private final ControlSettings settings;
   private long dueNanos = Clock.NEVER;
@@ -31,14 +34,17 @@ final class FailoverWarmUp {
         || state.getJobs().stream().anyMatch(JobState::needsPlacement)) {
       return;
     }
-    // Planning delays grants, so the coordinators do it one after the other.
+    // Planning delays recoveries, so the coordinators do it one after the other.
     dueNanos = Math.min(dueNanos, clock.getNanos() + (ownSlot + 1) * settings.leaseNanos());
     if (clock.getNanos() < dueNanos) {
       return;
     }
     isDone = true;
     List<WorkerSession> revoked =
-        state.countTasksBySession().keySet().stream().limit(1).map(state::findSession).toList();
+        state.countTasksBySession().keySet().stream()
+            .limit(1 + state.getSessions().size() / WORKERS_PER_REVOCATION)
+            .map(state::findSession)
+            .toList();
     StateDraft draft = new StateDraft(state);
     draft.revokeSessions(revoked);
     revoked.forEach(session -> draft.fenceSession(session.id()));

@@ -35,17 +35,21 @@ record SinkLag(
         .mapToObj(
             index -> {
               SinkPlan sink = plan.sinks().get(index);
-              return new SinkLag(
-                  sink.name(),
-                  sink.topic(),
-                  plan.views().get(sink.view()).name(),
+              Long lagMillis =
                   measureLag(
                       job,
                       index,
                       statistics,
                       wallMillis,
-                      backlog -> backlog.completeThroughMillis() > 0),
-                  measureLag(job, index, statistics, wallMillis, backlog -> true));
+                      backlog -> backlog.completeThroughMillis() > 0);
+              return new SinkLag(
+                  sink.name(),
+                  sink.topic(),
+                  plan.views().get(sink.view()).name(),
+                  lagMillis,
+                  lagMillis != null
+                      ? lagMillis
+                      : measureLag(job, index, statistics, wallMillis, backlog -> true));
             })
         .toList();
   }
@@ -81,10 +85,12 @@ record SinkLag(
     if (completeMillis == null) {
       return Optional.empty();
     }
-    return owner.sinkBacklogs().stream()
-        .filter(backlog -> backlog.sink() == sink && isUsable.test(backlog))
-        .map(backlog -> backlog.computeLagMillis(wallMillis))
-        .map(ageMillis -> Math.max(ageMillis, wallMillis - completeMillis))
-        .findAny();
+    for (SinkBacklog backlog : owner.sinkBacklogs()) {
+      if (backlog.sink() == sink && isUsable.test(backlog)) {
+        return Optional.of(
+            Math.max(backlog.computeLagMillis(wallMillis), wallMillis - completeMillis));
+      }
+    }
+    return Optional.empty();
   }
 }

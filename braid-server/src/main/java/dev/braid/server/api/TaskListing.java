@@ -10,8 +10,10 @@ import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +69,21 @@ record TaskListing(List<Entry> tasks, @Nullable String nextCursor) {
     int startIndex = page.findStartIndex(snapshot);
     int endIndex = startIndex + Math.min(page.limit(), tasks.size() - startIndex);
     return new TaskListing(
-        tasks.subList(startIndex, endIndex).stream()
-            .map(task -> describeTask(snapshot.getTopology(), task, statistics))
-            .toList(),
+        // Entries are created as they are encoded, so no collection pause has to copy them all.
+        new AbstractList<>() {
+          @Override
+          public Entry get(int index) {
+            return describeTask(
+                snapshot.getTopology(),
+                tasks.get(startIndex + Objects.checkIndex(index, size())),
+                statistics);
+          }
+
+          @Override
+          public int size() {
+            return endIndex - startIndex;
+          }
+        },
         endIndex == tasks.size() ? null : getTaskName(snapshot, endIndex));
   }
 
