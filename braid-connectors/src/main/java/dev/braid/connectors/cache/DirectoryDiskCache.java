@@ -2,13 +2,12 @@ package dev.braid.connectors.cache;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.braid.state.store.DiskCache;
-import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
@@ -54,6 +53,24 @@ public final class DirectoryDiskCache implements DiskCache {
   /** The JDK copies each write to new native memory, whose page faults cost more than the write. */
   private static final int WRITE_CHUNK_BYTES = 64 << 10;
 
+  /** Opening a file costs more than reading a block from the page cache. */
+  static final int MAX_OPEN_FILE_COUNT = 1024;
+
+  private static final class Entry {
+    final String fileName;
+    final long chargedBytes;
+
+    /** The name and the file while the entry is in {@link #openEntries}. */
+    @Nullable String name;
+
+    @Nullable OpenFile file;
+
+    Entry(String fileName, long chargedBytes) {
+      this.fileName = fileName;
+      this.chargedBytes = chargedBytes;
+    }
+  }
+
   private final Path directory;
   private final long budgetBytes;
   private final FreeSpace freeSpace;
@@ -61,8 +78,11 @@ public final class DirectoryDiskCache implements DiskCache {
 
   private final Set<String> pinnedFileNames = ConcurrentHashMap.newKeySet();
 
-  /** The charged bytes by file name, least recently used first. Guarded by {@code this}. */
-  private final Map<String, Long> entries = new LinkedHashMap<>(16, 0.75f, true);
+  /** By file name, least recently used first. Guarded by {@code this}. */
+  private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The entries with an open file, by their names and in the same order. */
+  private final Map<String, Entry> openEntries = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The bytes of the entries and of the writes in progress. Guarded by {@code this}. */
   private long usedBytes;
@@ -116,17 +136,15 @@ public final class DirectoryDiskCache implements DiskCache {
 
   @Override
   public byte @Nullable [] read(String name, int offset, int length) throws IOException {
-    String fileName = hashName(name) + ENTRY_SUFFIX;
-    if (!touchEntry(fileName)) {
+    OpenFile file = findOpenFile(name);
+    file = file != null ? file : openFile(name);
+    if (file == null) {
       return null;
     }
-    try (RandomAccessFile file = new RandomAccessFile(directory.resolve(fileName).toFile(), "r")) {
-      byte[] bytes = new byte[(int) Math.max(0, Math.min(length, file.length() - offset))];
-      file.seek(offset);
-      file.readFully(bytes);
-      return bytes;
-    } catch (FileNotFoundException deleted) {
-      return null;
+    try {
+      return file.readRange(offset, length);
+    } finally {
+      file.removeReference();
     }
   }
 
@@ -185,7 +203,7 @@ public final class DirectoryDiskCache implements DiskCache {
           Files.delete(file);
         } else {
           long chargedBytes = computeChargedBytes(Files.size(file));
-          entries.put(fileName, chargedBytes);
+          entries.put(fileName, new Entry(fileName, chargedBytes));
           usedBytes += chargedBytes;
         }
       }
@@ -220,17 +238,73 @@ public final class DirectoryDiskCache implements DiskCache {
   private synchronized void commitFile(Path temporary, String fileName, long chargedBytes)
       throws IOException {
     Files.move(temporary, directory.resolve(fileName), StandardCopyOption.ATOMIC_MOVE);
-    usedBytes -= Objects.requireNonNullElse(entries.put(fileName, chargedBytes), 0L);
+    Entry replaced = entries.put(fileName, new Entry(fileName, chargedBytes));
+    if (replaced != null) {
+      usedBytes -= replaced.chargedBytes;
+      closeFile(replaced);
+    }
   }
 
-  private synchronized boolean touchEntry(String fileName) {
-    return entries.get(fileName) != null;
+  /** The caller gets a reference to the file. */
+  private synchronized @Nullable OpenFile findOpenFile(String name) {
+    Entry entry = openEntries.get(name);
+    if (entry == null) {
+      return null;
+    }
+    OpenFile file = Objects.requireNonNull(entry.file);
+    file.addReference();
+    touchEntry(entry.fileName);
+    return file;
+  }
+
+  /** The caller gets a reference to the file. */
+  private @Nullable OpenFile openFile(String name) throws IOException {
+    Entry entry = touchEntry(hashName(name) + ENTRY_SUFFIX);
+    if (entry == null) {
+      return null;
+    }
+    try {
+      OpenFile file = new OpenFile(directory.resolve(entry.fileName));
+      keepFileOpen(name, entry, file);
+      return file;
+    } catch (NoSuchFileException deleted) {
+      return null;
+    }
+  }
+
+  /** Does nothing if {@code entry} was replaced, deleted or opened since its lookup. */
+  private synchronized void keepFileOpen(String name, Entry entry, OpenFile file)
+      throws IOException {
+    if (entry.equals(entries.get(entry.fileName)) && entry.file == null) {
+      file.addReference();
+      entry.name = name;
+      entry.file = file;
+      openEntries.put(name, entry);
+      if (openEntries.size() > MAX_OPEN_FILE_COUNT) {
+        closeFile(openEntries.values().iterator().next());
+      }
+    }
+  }
+
+  private synchronized void closeFile(Entry entry) throws IOException {
+    OpenFile file = entry.file;
+    if (file != null) {
+      openEntries.remove(entry.name);
+      entry.name = null;
+      entry.file = null;
+      file.removeReference();
+    }
+  }
+
+  private synchronized @Nullable Entry touchEntry(String fileName) {
+    return entries.get(fileName);
   }
 
   private synchronized void deleteEntry(String fileName) throws IOException {
-    Long chargedBytes = entries.remove(fileName);
-    if (chargedBytes != null) {
-      usedBytes -= chargedBytes;
+    Entry entry = entries.remove(fileName);
+    if (entry != null) {
+      usedBytes -= entry.chargedBytes;
+      closeFile(entry);
       Files.deleteIfExists(directory.resolve(fileName));
     }
   }

@@ -4,6 +4,8 @@ import dev.braid.state.store.DiskCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -56,6 +58,16 @@ public final class TimeoutDiskCache implements DiskCache, AutoCloseable {
   @Override
   public byte @Nullable [] read(String name, int offset, int length) throws IOException {
     return callDisk(() -> disk.read(name, offset, length));
+  }
+
+  /** The ranges share one call, whose two thread switches cost more than a cached block's read. */
+  @Override
+  public List<byte @Nullable []> readRanges(List<Range> ranges) {
+    try {
+      return Objects.requireNonNull(callDisk(() -> disk.readRanges(ranges)));
+    } catch (IOException failure) {
+      return Collections.nCopies(ranges.size(), null);
+    }
   }
 
   @Override

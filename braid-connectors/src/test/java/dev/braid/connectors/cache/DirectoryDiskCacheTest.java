@@ -4,7 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.state.store.DiskCache;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -155,6 +161,67 @@ class DirectoryDiskCacheTest {
     cache.write("a", new byte[] {7});
 
     assertThat(cache.read("a", 0, 1)).containsExactly(7);
+  }
+
+  @Test
+  void openFileIsNotReadAfterItsEntryIsReplacedOrDeleted() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, 2 * ENTRY_BYTES);
+    cache.write("a", new byte[] {1});
+    assertThat(cache.read("a", 0, 2)).containsExactly(1);
+
+    cache.write("a", new byte[] {2, 3});
+    assertThat(cache.read("a", 0, 2)).containsExactly(2, 3);
+    cache.delete("a");
+
+    assertThat(cache.read("a", 0, 2)).isNull();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void openFilesAreLimitedAndCloseWithTheirEntries() throws IOException {
+    DirectoryDiskCache cache = new DirectoryDiskCache(directory, Long.MAX_VALUE / 2);
+    for (int index = 0; index < DirectoryDiskCache.MAX_OPEN_FILE_COUNT + 10; index++) {
+      cache.write("entry-" + index, new byte[] {(byte) index});
+      assertThat(cache.read("entry-" + index, 0, 1)).containsExactly((byte) index);
+    }
+    assertThat(cache.read("entry-1", 0, 1)).containsExactly(1);
+    assertThat(countOpenFiles()).isEqualTo(DirectoryDiskCache.MAX_OPEN_FILE_COUNT);
+
+    cache.retainPrefixes(List.of());
+
+    assertThat(countOpenFiles()).isZero();
+  }
+
+  @Test
+  void failedRangeDoesNotFailTheOthersOfItsBatch() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, 100 * ENTRY_BYTES);
+    cache.write("truncated", new byte[2]);
+    assertThat(cache.read("truncated", 0, 2)).hasSize(2);
+    Files.write(listFiles().get(0), new byte[1]);
+    byte[] content = new byte[200_000];
+    new Random(1).nextBytes(content);
+    cache.write("intact", content);
+
+    assertThat(
+            cache.readRanges(
+                List.of(
+                    new DiskCache.Range("truncated", 0, 2),
+                    new DiskCache.Range("missing", 0, 2),
+                    new DiskCache.Range("intact", 1, content.length))))
+        .containsExactly(null, null, Arrays.copyOfRange(content, 1, content.length));
+  }
+
+  private int countOpenFiles() throws IOException {
+    int openFileCount = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      try {
+        Path target = Files.readSymbolicLink(descriptor.toPath());
+        openFileCount += target.startsWith(directory.toRealPath()) ? 1 : 0;
+      } catch (NoSuchFileException closed) {
+        // The listing's own descriptor is closed by now.
+      }
+    }
+    return openFileCount;
   }
 
   private List<Path> listFiles() throws IOException {

@@ -1,8 +1,11 @@
 package dev.braid.state.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A worker's local copy of stored segments. Calls block, and come from any background thread. An
@@ -25,6 +28,9 @@ public interface DiskCache {
         public void delete(String name) {}
       };
 
+  /** A part of the entry {@code name}. */
+  record Range(String name, int offset, int length) {}
+
   /** Adds or replaces an entry. Neither side modifies {@code content} afterwards. */
   void write(String name, byte[] content) throws IOException;
 
@@ -37,6 +43,20 @@ public interface DiskCache {
 
   /** Returns up to {@code length} bytes from {@code offset}, or null if there is no such entry. */
   byte @Nullable [] read(String name, int offset, int length) throws IOException;
+
+  /** Returns what {@link #read} returns for each range, and null for one whose read fails. */
+  default List<byte @Nullable []> readRanges(List<Range> ranges) {
+    List<byte @Nullable []> contents = new ArrayList<>(ranges.size());
+    for (Range range : ranges) {
+      try {
+        contents.add(read(range.name(), range.offset(), range.length()));
+      } catch (IOException failure) {
+        LoggerFactory.getLogger(DiskCache.class).debug("disk cache cannot read {}", range, failure);
+        contents.add(null);
+      }
+    }
+    return contents;
+  }
 
   /**
    * Exempts the entry, which need not exist yet, from eviction, or ends that. This call does not

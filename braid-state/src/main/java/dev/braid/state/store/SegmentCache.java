@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +59,9 @@ final class SegmentCache {
     private final Runnable onMiss;
     private boolean isQueued;
     private int failureCount;
+
+    /** The segment's {@link Segment#cacheWriteCount} when the current attempt began. */
+    private int cacheWriteCount;
 
     private Read(Segment segment, SegmentRange<T> range, Consumer<T> onHit, Runnable onMiss) {
       this.segment = segment;
@@ -134,12 +136,7 @@ final class SegmentCache {
         continue;
       }
       isLargeReadRunning = true;
-      context.runInBackground(
-          prepareRead(read)::get,
-          continuation -> {
-            isLargeReadRunning = false;
-            continuation.run();
-          });
+      runBatch(List.of(read), () -> isLargeReadRunning = false);
     }
   }
 
@@ -199,14 +196,14 @@ final class SegmentCache {
 
   private void submitBatches(ReadQueue queue, int maxBatchCount) {
     while (!queue.reads.isEmpty() && queue.runningBatchCount < maxBatchCount) {
-      List<Supplier<Runnable>> batch = new ArrayList<>();
+      List<Read<?>> batch = new ArrayList<>();
       long batchBytes = 0;
       while (!queue.reads.isEmpty()
           && batch.size() < MAX_BATCH_READS
           && batchBytes < MAX_BATCH_BYTES) {
         Read<?> read = queue.reads.removeFirst();
         if (claimRead(read)) {
-          batch.add(prepareRead(read));
+          batch.add(read);
           batchBytes += read.range.length();
         }
       }
@@ -214,12 +211,7 @@ final class SegmentCache {
         break;
       }
       queue.runningBatchCount++;
-      context.runInBackground(
-          () -> batch.stream().map(Supplier::get).toList(),
-          continuations -> {
-            queue.runningBatchCount--;
-            continuations.forEach(Runnable::run);
-          });
+      runBatch(batch, () -> queue.runningBatchCount--);
     }
   }
 
@@ -268,31 +260,51 @@ final class SegmentCache {
     }
   }
 
-  /** Returns the background part of a read, which returns the part for the event loop. */
-  private <T> Supplier<Runnable> prepareRead(Read<T> read) {
-    Segment segment = read.segment;
-    String name = segment.cacheEntryName;
-    int cacheWriteCount = segment.cacheWriteCount;
-    return () -> {
-      try {
-        byte[] bytes = disk.read(name, read.range.offset(), read.range.length());
-        if (bytes != null) {
-          T result = read.range.decoder().apply(bytes);
-          return () -> read.onHit.accept(result);
-        }
-      } catch (IOException | FormatException exception) {
-        LOGGER.debug("disk cache cannot read {}", name, exception);
+  private void runBatch(List<Read<?>> batch, Runnable onFinished) {
+    List<DiskCache.Range> ranges = new ArrayList<>(batch.size());
+    for (Read<?> read : batch) {
+      read.cacheWriteCount = read.segment.cacheWriteCount;
+      ranges.add(
+          new DiskCache.Range(
+              read.segment.cacheEntryName, read.range.offset(), read.range.length()));
+    }
+    context.runInBackground(
+        () -> {
+          List<byte @Nullable []> contents = disk.readRanges(ranges);
+          List<Runnable> continuations = new ArrayList<>(batch.size());
+          for (int index = 0; index < batch.size(); index++) {
+            continuations.add(decodeContent(batch.get(index), contents.get(index)));
+          }
+          return continuations;
+        },
+        continuations -> {
+          onFinished.run();
+          continuations.forEach(Runnable::run);
+        });
+  }
+
+  /** Runs in the background, and returns the part of {@code read} for the event loop. */
+  private <T> Runnable decodeContent(Read<T> read, byte @Nullable [] content) {
+    try {
+      if (content != null) {
+        T result = read.range.decoder().apply(content);
+        return () -> read.onHit.accept(result);
       }
-      return () -> {
-        if (segment.isUploadPending) {
-          retryLocalRead(read);
-        } else if (segment.cacheWriteCount == cacheWriteCount) {
-          setMayBeCached(segment, false);
-          read.onMiss.run();
-        } else {
-          readRange(segment, read.range, LookupPriority.ACTIVE, read.onHit, read.onMiss);
-        }
-      };
-    };
+    } catch (FormatException exception) {
+      LOGGER.debug("disk cache cannot read {}", read.segment.cacheEntryName, exception);
+    }
+    return () -> handleFailedRead(read);
+  }
+
+  private <T> void handleFailedRead(Read<T> read) {
+    Segment segment = read.segment;
+    if (segment.isUploadPending) {
+      retryLocalRead(read);
+    } else if (segment.cacheWriteCount == read.cacheWriteCount) {
+      setMayBeCached(segment, false);
+      read.onMiss.run();
+    } else {
+      readRange(segment, read.range, LookupPriority.ACTIVE, read.onHit, read.onMiss);
+    }
   }
 }
