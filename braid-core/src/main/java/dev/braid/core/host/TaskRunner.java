@@ -451,7 +451,9 @@ final class TaskRunner {
 
   private void handleEvent(Runnable action) {
     deadlineNanos = 0;
-    runGuarded(action);
+    if (!action.equals(TaskContext.STEP_REQUEST)) {
+      runGuarded(action);
+    }
   }
 
   private void runGuarded(Runnable action) {

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** A task's identity, and its access to the event loop, the lease and the placement. */
 public final class TaskContext {
+  /** An event without an action. A store sends one for each lookup, so it must be cheap. */
+  public static final Runnable STEP_REQUEST = () -> {};
+
   private final LoopServices services;
   private final Lease lease;
   private final TaskId id;
@@ -157,7 +160,7 @@ public final class TaskContext {
   }
 
   public void requestStep() {
-    handleEvent(() -> {});
+    handleEvent(STEP_REQUEST);
   }
 
   /** Returns a callback whose outcome is an event of this task. */

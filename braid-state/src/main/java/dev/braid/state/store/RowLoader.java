@@ -191,7 +191,10 @@ final class RowLoader {
    * mostly in the next run, and a few hundred such keys would fetch every index of the store.
    */
   private void prefetchIndexes(Lookup lookup) {
-    if (lookup.priority == LookupPriority.BACKGROUND || lookup.runs == null) {
+    // Only a restore's download has indexes that were never in memory.
+    if (context.getPendingBytes() == 0
+        || lookup.priority == LookupPriority.BACKGROUND
+        || lookup.runs == null) {
       return;
     }
     int endIndex =

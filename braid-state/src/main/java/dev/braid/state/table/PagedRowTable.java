@@ -172,7 +172,7 @@ public final class PagedRowTable {
    * can be freed, and likewise the cells of a long key. Returns the row's number afterwards.
    */
   public int compactRow(int row) {
-    if (getKeyTag(row) == LONG_KEY_TAG) {
+    if (longKeys.isSparse() && getKeyTag(row) == LONG_KEY_TAG) {
       int cellWord = getRowOffset(row) + 1;
       getPage(row)[cellWord] = longKeys.compactKey((int) getPage(row)[cellWord]);
     }
