@@ -108,38 +108,33 @@ class TruncationScheduleTest {
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
-  /**
-   * Only the owner's checkpoint has the lost events, in a slot, and its own cursor is below them.
-   */
+  /** The source does not hear the owner, and so does not learn the position of its slot. */
   @Test
   void slotWithLostEventsTakesNoRowOfALowerVersion() {
-    job = new ScriptedJob();
-    // The last event is split. Its marker keeps the edge open on which the lost events arrive.
-    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE + 1);
-    job.simulation.runFor(3 * SECOND);
-    job.assertConverges();
-    job.holdStoreRequests(SOURCE, "put", "");
-    job.partials.forEach(partial -> job.holdStoreRequests(partial, "put", ""));
-    job.simulation.getTopology().listTasks().stream()
-        .filter(task -> task.kind() == TaskKind.AGGREGATE)
-        .forEach(task -> job.faults.restartTask(task, 2 * SECOND));
-    job.simulation.runFor(SECOND / 2);
-    job.produceKeyEvents(10);
-    job.simulation.runFor(SECOND / 2);
-    // Without fetches, no replay task advances the owner's cursor while the source is held.
-    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
-    job.faults.restartTask(SOURCE, 6 * SECOND);
-    job.simulation.runFor(4 * SECOND);
-
-    job.partials.forEach(job::restartTasks);
-    job.simulation.runFor(SECOND);
-    Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE + 1);
-    fetches.releaseItems();
+    loseEventsOfASlot();
+    var statuses = job.holdPackets(MessageType.DELTA_STATUS, List.of(job.owner));
     job.produceKeyEvents(3);
+    job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
+    statuses.dropItems();
 
     RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.DIVERGED);
-    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
+  }
+
+  /** The slot has 10 lost events, so with 12 new ones its partial task sends no lower row. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "3, false", "12, false", "12, true"})
+  void sourceFindsTheLostEventsOfASlot(int newEventCount, boolean restartsOwner) {
+    loseEventsOfASlot();
+    if (restartsOwner) {
+      job.restartTasks(job.owner);
+    }
+    job.produceKeyEvents(newEventCount);
+
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+    RepairOutcomes.assertRefused(job, SOURCE, Diagnosis.Kind.DIVERGED);
   }
 
   @Test
@@ -654,6 +649,33 @@ class TruncationScheduleTest {
 
     assertSinkStaysStopped();
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
+  }
+
+  /** Only the owner has the lost events, in a slot, and its own cursor is below them. */
+  private void loseEventsOfASlot() {
+    job = new ScriptedJob();
+    // The last event is split. Its marker keeps the edge open on which the lost events arrive.
+    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE + 1);
+    job.simulation.runFor(3 * SECOND);
+    job.assertConverges();
+    job.holdStoreRequests(SOURCE, "put", "");
+    job.partials.forEach(partial -> job.holdStoreRequests(partial, "put", ""));
+    job.simulation.getTopology().listTasks().stream()
+        .filter(task -> task.kind() == TaskKind.AGGREGATE)
+        .forEach(task -> job.faults.restartTask(task, 2 * SECOND));
+    job.simulation.runFor(SECOND / 2);
+    job.produceKeyEvents(10);
+    job.simulation.runFor(SECOND / 2);
+    // Without fetches, no replay task advances the owner's cursor while the source is held.
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.faults.restartTask(SOURCE, 6 * SECOND);
+    job.simulation.runFor(4 * SECOND);
+
+    job.partials.forEach(job::restartTasks);
+    job.simulation.runFor(SECOND);
+    Damage.truncatePartition(job.simulation, 0, ScriptedJob.BLOCK_SIZE + 1);
+    fetches.releaseItems();
+    job.simulation.getCheckers().getTaskFailure().expectRepairs();
   }
 
   /** Loses 5 published events of {@code job.key}, which are all that follow the checkpoints. */

@@ -258,7 +258,8 @@ final class StubTasks implements LocalTasks {
                 /* isRecovering= */ false,
                 /* mayBeTruncated= */ false,
                 /* isCheckingVersions= */ false,
-                /* isRestoring= */ false));
+                /* isRestoring= */ false,
+                /* slotPosition= */ null));
       }
     }
   }

@@ -98,6 +98,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
     slots.restoreFrom(metadata.slots());
+    deltas.recordSlotPositions(metadata.slotPositions());
     this.precedesReset = slots.applyResets(context.getTopology().repairs()) && hasCheckpoint;
     this.partialInput =
         new PartialInput(
@@ -374,6 +375,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     return new OwnerMetadata(
         deltas.captureCursors(),
         slots.captureState(),
+        deltas.captureSlotPositions(),
         partialInput.captureStamps(),
         partialInput.captureMarkers(),
         expiry == null ? null : expiry.captureState(),

@@ -329,7 +329,7 @@ final class PartialInput implements RowReceiver.Listener {
       return Clock.NEVER;
     }
     int candidate = candidatesByEdge[edge];
-    deltas.getAppliedPositions().recordPositions(pending.frame().inputPositions());
+    deltas.recordSlotPositions(pending.frame().inputPositions());
     for (int groupCount = 0; !pending.rows().isEmpty(); groupCount++) {
       if (groupCount == MAX_GROUPS_PER_STEP) {
         return nowNanos;

@@ -2,6 +2,7 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A receiver's state on a delta edge. It is idempotent, so it is repeated in place of a retry.
@@ -14,6 +15,8 @@ import dev.braid.base.bytes.ByteWriter;
  * @param backupCursor the cursor in the receiver's backup, or {@link #NO_BACKUP} (R15)
  * @param pendingBackupCursor the cursor in the checkpoint that is being copied to the backup if it
  *     is below {@code retainedCursor}, and otherwise {@link #NO_BACKUP} (R15)
+ * @param slotPosition the input of an owner's slots, if it is beyond {@code cursor}. The source
+ *     checks it like a cursor (R7)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
  * @param mayBeTruncated whether no source has reported to the receiver since that head that the
  *     cursors exclude a truncation
@@ -32,7 +35,8 @@ public record DeltaStatus(
     boolean isRecovering,
     boolean mayBeTruncated,
     boolean isCheckingVersions,
-    boolean isRestoring)
+    boolean isRestoring,
+    @Nullable InputPosition slotPosition)
     implements Payload {
   public static final long NO_BACKUP = -1;
 
@@ -42,6 +46,7 @@ public record DeltaStatus(
   private static final int PENDING_BACKUP_FLAG = 2;
 
   private static final int CHECKING_VERSIONS_FLAG = 4;
+  private static final int SLOT_POSITION_FLAG = 8;
 
   public static DeltaStatus readFrom(ByteReader reader) {
     Subscription subscription = Subscription.readFrom(reader);
@@ -64,7 +69,18 @@ public record DeltaStatus(
         isRecovering,
         mayBeTruncated,
         (flags & CHECKING_VERSIONS_FLAG) != 0,
-        (flags & RESTORING_FLAG) != 0);
+        (flags & RESTORING_FLAG) != 0,
+        (flags & SLOT_POSITION_FLAG) != 0 ? InputPosition.readFrom(reader) : null);
+  }
+
+  /** Returns the end of the input that the receiver's rows may cover. */
+  public long getAppliedOffset() {
+    return slotPosition == null ? cursor : slotPosition.offset();
+  }
+
+  /** Returns the leader epoch of the offset before {@link #getAppliedOffset}. */
+  public int getAppliedLeaderEpoch() {
+    return slotPosition == null ? leaderEpoch : slotPosition.leaderEpoch();
   }
 
   @Override
@@ -81,9 +97,13 @@ public record DeltaStatus(
     writer.writeVarLong(
         (isRestoring ? RESTORING_FLAG : 0)
             | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0)
-            | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0));
+            | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0)
+            | (slotPosition != null ? SLOT_POSITION_FLAG : 0));
     if (hasPendingBackup) {
       writer.writeVarLong(pendingBackupCursor);
+    }
+    if (slotPosition != null) {
+      slotPosition.writeTo(writer);
     }
   }
 }

@@ -11,19 +11,22 @@ import java.util.stream.Stream;
  * before it had {@code leaderEpoch}. Result topics store the encoded form, so it must not change.
  */
 public record InputPosition(int partition, long offset, int leaderEpoch) {
+  static InputPosition readFrom(ByteReader reader) {
+    return new InputPosition(reader.readVarInt(), reader.readVarLong(), reader.readVarInt());
+  }
+
   public static List<InputPosition> readList(ByteReader reader) {
-    return Stream.generate(
-            () -> new InputPosition(reader.readVarInt(), reader.readVarLong(), reader.readVarInt()))
-        .limit(reader.readCount())
-        .toList();
+    return Stream.generate(() -> readFrom(reader)).limit(reader.readCount()).toList();
   }
 
   public static void writeList(Collection<InputPosition> positions, ByteWriter writer) {
     writer.writeVarLong(positions.size());
-    for (InputPosition position : positions) {
-      writer.writeVarLong(position.partition);
-      writer.writeVarLong(position.offset);
-      writer.writeVarLong(position.leaderEpoch);
-    }
+    positions.forEach(position -> position.writeTo(writer));
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(partition);
+    writer.writeVarLong(offset);
+    writer.writeVarLong(leaderEpoch);
   }
 }

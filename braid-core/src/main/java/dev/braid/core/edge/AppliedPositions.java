@@ -16,7 +16,7 @@ public final class AppliedPositions {
   private long[] stamps = new long[0];
   private long lastStamp;
 
-  public void recordPositions(List<InputPosition> positions) {
+  void recordPositions(List<InputPosition> positions) {
     for (InputPosition position : positions) {
       recordPosition(position.partition(), position.offset(), position.leaderEpoch());
     }

@@ -9,6 +9,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.EventTime;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Payload;
@@ -35,7 +36,9 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +96,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final BitSet partitionsAwaitingCredit = new BitSet();
   private final BitSet partitionsWithNewLeader = new BitSet(0);
   private final AppliedPositions appliedPositions = new AppliedPositions();
+
+  /** By partition, the input of an owner's slots that its cursor has yet to reach. */
+  private final Map<Integer, InputPosition> slotPositions = new TreeMap<>();
 
   /** The {@link SourceProgress#replayNumber} of each partition's last frame. The default is 0. */
   private final Int2IntMap replayNumbers = new Int2IntOpenHashMap(0);
@@ -206,6 +212,30 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** Returns the partitions of those heads. The caller must not modify the result. */
   public BitSet getPartitionsWithNewLeader() {
     return partitionsWithNewLeader;
+  }
+
+  /**
+   * Records the input of a partial task's rows. A position stays until the cursor reaches it,
+   * unless a higher one has the same leader epoch, because a truncation can lie between two epochs.
+   */
+  public void recordSlotPositions(List<InputPosition> positions) {
+    appliedPositions.recordPositions(positions);
+    for (InputPosition position : positions) {
+      int partition = position.partition();
+      if (partition >= cursors.size() || position.offset() > cursors.get(partition)) {
+        slotPositions.merge(
+            partition,
+            position,
+            (known, added) ->
+                added.leaderEpoch() == known.leaderEpoch() && added.offset() > known.offset()
+                    ? added
+                    : known);
+      }
+    }
+  }
+
+  public List<InputPosition> captureSlotPositions() {
+    return List.copyOf(slotPositions.values());
   }
 
   public AppliedPositions getAppliedPositions() {
@@ -444,7 +474,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         isRecovering(partition),
         uncheckedPartitions.get(partition),
         hasRecoveredAfterLeaderChange() && !hasPassedVersionCheck,
-        isRecovering(partition) && isRestoring);
+        isRecovering(partition) && isRestoring,
+        slotPositions.get(partition));
   }
 
   /** Offsets matter only if their source is lost too, and advance for all receivers alike. */
@@ -529,6 +560,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       consumedBytes[partition] += frame.deltas().getRemaining();
       deltaCount += deltaApplier.applyEntries(partition, frame.deltas());
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
+      if (!slotPositions.isEmpty()) {
+        slotPositions.computeIfPresent(
+            partition,
+            (unused, position) -> position.offset() > frame.toOffset() ? position : null);
+      }
       if (!isNotice) {
         appliedPositions.recordPosition(partition, frame.toOffset(), frame.leaderEpoch());
       }

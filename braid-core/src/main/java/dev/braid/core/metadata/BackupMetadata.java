@@ -17,6 +17,7 @@ public final class BackupMetadata {
         new OwnerMetadata(
             owner.cursors(),
             owner.slots(),
+            owner.slotPositions(),
             owner.coveredStamps(),
             owner.markers(),
             owner.expiry(),

@@ -160,6 +160,7 @@ final class LegacyMetadataReader {
             version >= 2 ? reader.readSizedWords() : new long[fanOut],
             version >= 3 ? reader.readVarLong() : 0,
             expiry == null ? StoredWindowCounts.EMPTY : readWindowCounts(fanOut + 1)),
+        List.of(),
         version >= 3 ? reader.readSizedWords() : new long[fanOut],
         version >= 4 ? StoredMarkers.readFrom(reader) : null,
         expiry,

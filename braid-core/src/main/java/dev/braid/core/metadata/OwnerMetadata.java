@@ -1,6 +1,7 @@
 package dev.braid.core.metadata;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.FieldCodec;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The checkpoint metadata of an aggregate task.
  *
+ * @param slotPositions the input of the slots that is beyond the cursors
  * @param coveredStamps for each partial task, the stamp up to which the slots include every change
  * @param markers null if they are unknown, in which case all keys before the cursors are marked
  * @param expiry null unless the view has a retention
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record OwnerMetadata(
     StoredCursors cursors,
     StoredSlots slots,
+    List<InputPosition> slotPositions,
     long[] coveredStamps,
     @Nullable StoredMarkers markers,
     @Nullable StoredExpiry expiry,
@@ -31,6 +34,7 @@ public record OwnerMetadata(
     return new OwnerMetadata(
         StoredCursors.INITIAL,
         new StoredSlots(new long[fanOut], 0, StoredWindowCounts.EMPTY),
+        List.of(),
         new long[fanOut],
         new StoredMarkers(0, Collections.nCopies(fanOut, List.of())),
         hasRetention ? StoredExpiry.createInitial(fanOut) : null,
@@ -41,6 +45,9 @@ public record OwnerMetadata(
     return new OwnerMetadata(
         sections.readSection(Section.CURSORS, StoredCursors::readFrom),
         sections.readSection(Section.SLOTS, StoredSlots::readFrom),
+        sections
+            .readOptionalSection(Section.SLOT_POSITIONS, InputPosition::readList)
+            .orElse(List.of()),
         sections.readSection(Section.COVERED_STAMPS, ByteReader::readSizedWords),
         sections.readOptionalSection(Section.MARKERS, StoredMarkers::readFrom).orElse(null),
         sections.readOptionalSection(Section.OWNER_EXPIRY, StoredExpiry::readFrom).orElse(null),
@@ -51,6 +58,10 @@ public record OwnerMetadata(
   void writeSections(SectionWriter sections) {
     sections.writeSection(Section.CURSORS, cursors::writeTo);
     sections.writeSection(Section.SLOTS, slots::writeTo);
+    if (!slotPositions.isEmpty()) {
+      sections.writeSection(
+          Section.SLOT_POSITIONS, writer -> InputPosition.writeList(slotPositions, writer));
+    }
     sections.writeSection(Section.COVERED_STAMPS, writer -> writer.writeSizedWords(coveredStamps));
     if (markers != null) {
       sections.writeSection(Section.MARKERS, markers::writeTo);

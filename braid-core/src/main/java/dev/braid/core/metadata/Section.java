@@ -21,7 +21,8 @@ enum Section {
   COVERED_STAMPS(97),
   MARKERS(98),
   OWNER_EXPIRY(99),
-  SINKS(100);
+  SINKS(100),
+  SLOT_POSITIONS(101);
 
   private final int tag;
 

@@ -100,6 +100,7 @@ public final class BaseMetadata {
     return new OwnerMetadata(
         owner.cursors(),
         retireSlots(owner.slots(), expiry == null ? Horizon.NO_TIME : expiry.sealedMillis()),
+        List.of(),
         coveredStamps,
         markAllKeys(owner.markers()),
         expiry == null ? null : convertExpiry(expiry),

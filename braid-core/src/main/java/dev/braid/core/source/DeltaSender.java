@@ -114,7 +114,8 @@ final class DeltaSender {
 
   /** Returns the highest offset up to which the partition is known to have had records. */
   long getHighestSeenOffset() {
-    return cutOffsets.isEmpty() ? endOffset : Math.max(endOffset, cutOffsets.lastLong());
+    long offset = Math.max(endOffset, receivers.getUnreadSlotOffset());
+    return cutOffsets.isEmpty() ? offset : Math.max(offset, cutOffsets.lastLong());
   }
 
   void handleStatus(Message message) {

@@ -77,7 +77,7 @@ final class InputHalt {
       savedReceiverCount++;
     }
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
-    sentOffset = Math.max(sentOffset, status.cursor());
+    sentOffset = Math.max(sentOffset, status.getAppliedOffset());
     if (!status.isRecovering()) {
       recoveredReceivers.set(receiver);
     }

@@ -16,9 +16,11 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -57,6 +59,9 @@ final class Receivers {
 
   /** The highest {@link DeltaStatus#pendingBackupCursor}. Its copy can outlive its epoch. */
   private final long[] pendingBackupCursors;
+
+  /** By leader epoch, the highest {@link DeltaStatus#slotPosition} that the source has not read. */
+  private final Map<Integer, Long> unreadSlotOffsets = new TreeMap<>();
 
   // These three wrap around, and are only subtracted.
   private final int[] sentBytes;
@@ -97,6 +102,9 @@ final class Receivers {
     if (match == Subscribers.Match.STALE) {
       return -1;
     }
+    if (status.slotPosition() != null) {
+      unreadSlotOffsets.merge(status.getAppliedLeaderEpoch(), status.getAppliedOffset(), Math::max);
+    }
     backupCursors[receiver] = status.backupCursor();
     pendingBackupCursors[receiver] =
         Math.max(pendingBackupCursors[receiver], status.pendingBackupCursor());
@@ -124,10 +132,26 @@ final class Receivers {
 
   /** Stops the source if a cursor covers another record than the source has read at that offset. */
   void checkCursors() {
+    checkSlotPositions();
     for (int receiver = 0; receiver < size(); receiver++) {
       if (isSubscribed(receiver)) {
         leaderEpochs.checkCursor(cursors[receiver], cursorLeaderEpochs[receiver]);
       }
+    }
+  }
+
+  /**
+   * Returns the highest offset that an owner's slots cover and the source has not read, or zero.
+   */
+  long getUnreadSlotOffset() {
+    return unreadSlotOffsets.isEmpty() ? 0 : Collections.max(unreadSlotOffsets.values());
+  }
+
+  private void checkSlotPositions() {
+    if (!unreadSlotOffsets.isEmpty()) {
+      unreadSlotOffsets.forEach((epoch, offset) -> leaderEpochs.checkCursor(offset, epoch));
+      long readOffset = leaderEpochs.createCheck().offset();
+      unreadSlotOffsets.values().removeIf(offset -> offset <= readOffset);
     }
   }
 
@@ -320,6 +344,7 @@ final class Receivers {
   private long advanceCursor(int receiver, long toOffset) {
     long fromOffset = cursors[receiver];
     leaderEpochs.checkCursor(fromOffset, cursorLeaderEpochs[receiver]);
+    checkSlotPositions();
     if (toOffset > fromOffset) {
       cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
       sentOffset = Math.max(sentOffset, toOffset);

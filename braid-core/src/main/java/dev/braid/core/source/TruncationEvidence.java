@@ -128,9 +128,10 @@ final class TruncationEvidence {
       }
       hasSurvivingOwner |= receiver.kind() == TaskKind.AGGREGATE && !report.mayBeTruncated();
     }
-    if (report.leaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH
-        && report.cursor() > highestCursor.offset()) {
-      highestCursor = new TruncationCheck(report.cursor(), report.leaderEpoch());
+    if (report.getAppliedLeaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH
+        && report.getAppliedOffset() > highestCursor.offset()) {
+      highestCursor =
+          new TruncationCheck(report.getAppliedOffset(), report.getAppliedLeaderEpoch());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.channel.InputPosition;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
@@ -141,6 +142,7 @@ class MetadataCodecTest {
     return new OwnerMetadata(
         CURSORS,
         new StoredSlots(new long[] {26}, 27, createCounts(28, 29)),
+        List.of(new InputPosition(38, 39, 40)),
         new long[] {30},
         new StoredMarkers(31, List.of(List.of(new StoredMarkers.Entry(-32, 33, 34)))),
         expiry,
