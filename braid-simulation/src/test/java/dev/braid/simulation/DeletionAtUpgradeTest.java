@@ -12,7 +12,6 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
-import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.metadata.OwnerMetadata;
 import dev.braid.core.metadata.PartialMetadata;
 import dev.braid.core.metadata.StoredExpiry;
@@ -27,11 +26,7 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.WindowShape;
-import dev.braid.state.CheckpointId;
 import dev.braid.state.Horizon;
-import dev.braid.state.format.CheckpointObject;
-import dev.braid.state.format.Manifest;
-import dev.braid.state.format.ObjectName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -217,33 +212,13 @@ class DeletionAtUpgradeTest {
   }
 
   private void editCheckpoints(TaskId task, Consumer<TaskMetadata> editor) {
-    var bucket = job.simulation.getBucket();
-    String prefix = job.simulation.getTopology().getStoragePrefix(task);
-    for (var object : bucket.listObjects(prefix)) {
-      if (object.name().endsWith(".checkpoint")) {
-        byte[] content = bucket.findObject(object.name()).orElseThrow().content();
-        Manifest manifest =
-            CheckpointObject.decodeManifest(
-                ObjectName.parseName(object.name().substring(prefix.length())).orElseThrow(),
-                content);
-        TaskMetadata metadata =
-            MetadataCodec.decodeMetadata(manifest.metadata(), job.simulation.getTopology(), task);
-        editor.accept(metadata);
-        // The original object may hold a segment, so the edited manifest gets a later sequence.
-        CheckpointId id = new CheckpointId(manifest.id().epoch(), manifest.id().sequence() + 1000);
-        Manifest edited =
-            new Manifest(
-                id,
-                manifest.lazyWidth(),
-                manifest.residentWidth(),
-                manifest.runs(),
-                manifest.residentSections(),
-                MetadataCodec.encodeMetadata(metadata),
-                manifest.stateName());
-        bucket.putObject(
-            prefix + ObjectName.ofCheckpoint(id), new CheckpointObject(id).encodeObject(edited));
-      }
-    }
+    CheckpointEditor.replaceMetadata(
+        job,
+        task,
+        metadata -> {
+          editor.accept(metadata);
+          return metadata;
+        });
   }
 
   private Observation.Read readWindow(long timeMillis) {

@@ -12,6 +12,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.metadata.OwnerMetadata;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
@@ -108,14 +109,26 @@ class TruncationScheduleTest {
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.TRUNCATED);
   }
 
-  /** The source does not hear the owner, and so does not learn the position of its slot. */
+  /** The owner's checkpoint lacks the position of its slot, as one of an earlier release does. */
   @Test
   void slotWithLostEventsTakesNoRowOfALowerVersion() {
     loseEventsOfASlot();
-    var statuses = job.holdPackets(MessageType.DELTA_STATUS, List.of(job.owner));
+    CheckpointEditor.replaceMetadata(
+        job,
+        job.owner,
+        metadata -> {
+          OwnerMetadata owner = (OwnerMetadata) metadata;
+          return new OwnerMetadata(
+              owner.cursors(),
+              owner.slots(),
+              List.of(),
+              owner.coveredStamps(),
+              owner.markers(),
+              owner.expiry(),
+              owner.sinks());
+        });
+    job.restartTasks(job.owner);
     job.produceKeyEvents(3);
-    job.simulation.runUntil("the owner fails", () -> job.getState(job.owner) == TaskState.FAILED);
-    statuses.dropItems();
 
     RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.DIVERGED);
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
