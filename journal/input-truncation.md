@@ -154,7 +154,9 @@ The first version wrote only the positions since the last transaction, on its fi
 Only versions are compared in these cases, so new events can still hide a loss.
 
 - An earlier release wrote the records, or the transaction's last record had no room for the header. The topic then has no other evidence.
-- An owner has the lost events in a partial task's row, and its own cursor still trails them. It keeps running, or its checkpoint follows the header, so no scan reads that header.
-  The fix is to report such a position to the source like a cursor, and to store it in the owner's checkpoint.
 
-Neither of the last two fixes was built.
+### Positions of slots
+
+An owner can have the lost events in a partial task's row while its own cursor still trails them. If it keeps running, or its checkpoint follows the header, no scan reads that header.
+So it reports that position in its status, and stores it in its checkpoints. The source checks it like a cursor, and no skip can end before it (`sourceFindsTheLostEventsOfASlot`).
+A first draft let a restored owner ask Kafka itself. That missed a running owner, and added a wait. No model covers this rule.
