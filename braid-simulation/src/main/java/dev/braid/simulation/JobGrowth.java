@@ -82,15 +82,17 @@ final class JobGrowth {
         .chooseElement(simulation.getCluster().listCoordinators())
         .callCoordinator(
             coordinator ->
-                coordinator.updateJob(
-                    update,
-                    Callback.of(
-                        this::handleUpdate,
-                        failure ->
-                            context
-                                .trace()
-                                .recordEvent(
-                                    "operator", "update failed: " + failure.getMessage()))));
+                coordinator
+                    .getCommands()
+                    .updateJob(
+                        update,
+                        Callback.of(
+                            this::handleUpdate,
+                            failure ->
+                                context
+                                    .trace()
+                                    .recordEvent(
+                                        "operator", "update failed: " + failure.getMessage()))));
     context.scheduler().schedule(RETRY_INTERVAL_NANOS, this::requestUpdate);
   }
 

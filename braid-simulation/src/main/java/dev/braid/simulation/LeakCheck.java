@@ -104,12 +104,14 @@ final class LeakCheck {
                     .get(0)
                     .callCoordinator(
                         coordinator ->
-                            coordinator.replaceClaim(
-                                topology.id(),
-                                sink,
-                                unverifiedClaim,
-                                TopicClaim.INITIAL,
-                                Callback.of(claim -> {}, conflict -> {}))));
+                            coordinator
+                                .getCommands()
+                                .replaceClaim(
+                                    topology.id(),
+                                    sink,
+                                    unverifiedClaim,
+                                    TopicClaim.INITIAL,
+                                    Callback.of(claim -> {}, conflict -> {}))));
   }
 
   private void advanceEventTime(long timeMillis) {
@@ -181,7 +183,9 @@ final class LeakCheck {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.cancelJob(topology.name(), CancelMode.DELETE_STATE, callback));
+                coordinator
+                    .getCommands()
+                    .cancelJob(topology.name(), CancelMode.DELETE_STATE, callback));
   }
 
   /** A corrupt checkpoint may still stop a task, and then its input is rightly kept. */

@@ -3,7 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 
 import dev.braid.core.control.ControlSettings;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.task.TaskSettings;

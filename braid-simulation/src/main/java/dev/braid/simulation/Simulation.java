@@ -143,7 +143,10 @@ public final class Simulation {
               throw new Violation(Simulation.class, "cannot submit the job: " + failure);
             });
     JobSubmission submission = createSubmission(plan);
-    cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
+    cluster
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(node -> node.getCommands().submitJob(submission, callback));
     startObserving();
   }
 

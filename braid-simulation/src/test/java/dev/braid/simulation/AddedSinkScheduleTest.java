@@ -249,8 +249,10 @@ class AddedSinkScheduleTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.cancelJob(
-                    name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+                coordinator
+                    .getCommands()
+                    .cancelJob(
+                        name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
     job.simulation.runFor(SECOND);
     assertThat(isUpdated.getAsBoolean()).isFalse();
     reports.forEach(hold -> hold.releaseItems());

@@ -166,8 +166,10 @@ class AddedViewCancelTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.cancelJob(
-                    name, CancelMode.CHECKPOINT, Callback.of(outcomes::add, outcomes::add)));
+                coordinator
+                    .getCommands()
+                    .cancelJob(
+                        name, CancelMode.CHECKPOINT, Callback.of(outcomes::add, outcomes::add)));
   }
 
   private void runWithLoad() {

@@ -385,9 +385,11 @@ class CancelScheduleTest {
 
     observer.callCoordinator(
         coordinator ->
-            coordinator.rewriteResults(
-                new RepairPlan(topology, rewritten, List.of()),
-                Callback.of(stored -> {}, outcomes::add)));
+            coordinator
+                .getCommands()
+                .rewriteResults(
+                    new RepairPlan(topology, rewritten, List.of()),
+                    Callback.of(stored -> {}, outcomes::add)));
     simulation.runFor(2 * SECOND);
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
     updates.releaseItems();
@@ -433,7 +435,9 @@ class CancelScheduleTest {
   private void requestCancellation(CancelMode mode) {
     observer.callCoordinator(
         coordinator ->
-            coordinator.cancelJob(name, mode, Callback.of(outcomes::add, outcomes::add)));
+            coordinator
+                .getCommands()
+                .cancelJob(name, mode, Callback.of(outcomes::add, outcomes::add)));
   }
 
   private Object waitForOutcome() {
@@ -465,7 +469,8 @@ class CancelScheduleTest {
     expectNewEpochs();
     observer.callCoordinator(
         coordinator ->
-            coordinator.resumeJob(
-                simulation.getTopology(), Callback.of(outcomes::add, outcomes::add)));
+            coordinator
+                .getCommands()
+                .resumeJob(simulation.getTopology(), Callback.of(outcomes::add, outcomes::add)));
   }
 }

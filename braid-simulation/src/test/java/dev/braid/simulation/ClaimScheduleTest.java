@@ -218,7 +218,10 @@ class ClaimScheduleTest {
         .listCoordinators()
         .get(0)
         .callCoordinator(
-            coordinator -> coordinator.updateJob(update, Callback.of(result -> {}, failure -> {})));
+            coordinator ->
+                coordinator
+                    .getCommands()
+                    .updateJob(update, Callback.of(result -> {}, failure -> {})));
     job.runUntilEpoch(job.owner, 2);
   }
 
@@ -239,8 +242,10 @@ class ClaimScheduleTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.cancelJob(
-                    name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+                coordinator
+                    .getCommands()
+                    .cancelJob(
+                        name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
   }
 
   private JobDefinition.Phase getPhase() {
@@ -269,12 +274,14 @@ class ClaimScheduleTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.replaceClaim(
-                    job.simulation.getTopology().id(),
-                    0,
-                    expectedClaim,
-                    claim,
-                    Callback.of(replies::add, replies::add)));
+                coordinator
+                    .getCommands()
+                    .replaceClaim(
+                        job.simulation.getTopology().id(),
+                        0,
+                        expectedClaim,
+                        claim,
+                        Callback.of(replies::add, replies::add)));
     job.simulation.runUntil("the claim is stored", () -> !replies.isEmpty());
     assertThat(replies).containsExactly(claim);
   }

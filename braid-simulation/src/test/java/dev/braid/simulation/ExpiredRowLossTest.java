@@ -260,7 +260,10 @@ class ExpiredRowLossTest {
         .listCoordinators()
         .get(0)
         .callCoordinator(
-            coordinator -> coordinator.repairJob(plan, Callback.of(repaired -> {}, failure -> {})));
+            coordinator ->
+                coordinator
+                    .getCommands()
+                    .repairJob(plan, Callback.of(repaired -> {}, failure -> {})));
     job.runUntilEpoch(job.sink, job.getEpoch(job.sink) + 1);
     job.simulation.runFor(5 * SECOND);
   }
@@ -302,6 +305,7 @@ class ExpiredRowLossTest {
         .callCoordinator(
             coordinator ->
                 coordinator
+                    .getQueries()
                     .listFailures(job.simulation.getTopology().name())
                     .forEach(report -> losses.addAll(report.resultLosses())));
     job.simulation.runFor(SECOND / 10);

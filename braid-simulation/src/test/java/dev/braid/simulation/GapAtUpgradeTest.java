@@ -409,13 +409,18 @@ class GapAtUpgradeTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.repairJob(
-                    new RepairPlan(topology, repaired, coordinator.listFailures(topology.name())),
-                    Callback.of(
-                        result -> {},
-                        failure -> {
-                          throw new AssertionError(failure);
-                        })));
+                coordinator
+                    .getCommands()
+                    .repairJob(
+                        new RepairPlan(
+                            topology,
+                            repaired,
+                            coordinator.getQueries().listFailures(topology.name())),
+                        Callback.of(
+                            result -> {},
+                            failure -> {
+                              throw new AssertionError(failure);
+                            })));
   }
 
   private long getLastResultVersion() {

@@ -178,7 +178,7 @@ class ImportTest {
             JobOrigin.ofImport(List.of(0)),
             null);
     JobSuccession.<JobTopology>runOperation(
-        job, (coordinator, callback) -> coordinator.submitJob(submission, callback));
+        job, (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback));
     job.simulation.startObserving();
   }
 

@@ -113,7 +113,7 @@ final class JobSuccession {
   static void cancelJob(ScriptedJob job, CancelMode mode) {
     String name = job.simulation.getTopology().name();
     JobSuccession.<Boolean>runOperation(
-        job, (coordinator, callback) -> coordinator.cancelJob(name, mode, callback));
+        job, (coordinator, callback) -> coordinator.getCommands().cancelJob(name, mode, callback));
   }
 
   static List<StartLoss> listLosses(ScriptedJob job) {
@@ -135,7 +135,9 @@ final class JobSuccession {
 
   void submitJob() {
     JobSuccession.<JobTopology>runOperation(
-        successor, (coordinator, callback) -> coordinator.submitDerivedJob(submission, callback));
+        successor,
+        (coordinator, callback) ->
+            coordinator.getCommands().submitDerivedJob(submission, callback));
     // The new topics lack the windows that had expired before.
     IntStream.range(0, submission.results().size())
         .forEach(simulation.getCheckers()::recordLateSink);

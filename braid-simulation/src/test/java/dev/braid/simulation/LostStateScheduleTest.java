@@ -296,7 +296,8 @@ class LostStateScheduleTest {
     List<Object> outcomes = new ArrayList<>();
     RepairPlan plan = new RepairPlan(topology, repaired, listFailures());
     callCoordinator(
-        coordinator -> coordinator.repairJob(plan, Callback.of(outcomes::add, outcomes::add)));
+        coordinator ->
+            coordinator.getCommands().repairJob(plan, Callback.of(outcomes::add, outcomes::add)));
     job.simulation.runFor(10 * SECOND);
     assertThat(outcomes).singleElement().isNotInstanceOf(Throwable.class);
   }
@@ -351,7 +352,8 @@ class LostStateScheduleTest {
     List<TaskReport> failures = new ArrayList<>();
     callCoordinator(
         coordinator ->
-            failures.addAll(coordinator.listFailures(job.simulation.getTopology().name())));
+            failures.addAll(
+                coordinator.getQueries().listFailures(job.simulation.getTopology().name())));
     job.simulation.runFor(SECOND / 10);
     return failures;
   }

@@ -109,6 +109,8 @@ class OutputChangeTest {
     JobSuccession.<JobTopology>runOperation(
         job,
         (coordinator, callback) ->
-            coordinator.updateJob(new JobUpdate(stored, plan, List.of(), Map.of()), callback));
+            coordinator
+                .getCommands()
+                .updateJob(new JobUpdate(stored, plan, List.of(), Map.of()), callback));
   }
 }

@@ -5,8 +5,8 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.MessageCodec;
-import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;

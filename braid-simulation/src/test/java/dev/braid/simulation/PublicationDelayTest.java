@@ -6,7 +6,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.runtime.RemoteService.ServiceFault;
 import dev.braid.simulation.workload.EventProducer;

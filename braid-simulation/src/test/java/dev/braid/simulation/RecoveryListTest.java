@@ -103,7 +103,7 @@ class RecoveryListTest {
         .getCluster()
         .listCoordinators()
         .get(0)
-        .callCoordinator(node -> recoveries.addAll(node.listRecoveries("job")));
+        .callCoordinator(node -> recoveries.addAll(node.getQueries().listRecoveries("job")));
     job.simulation.runFor(SECOND / 10);
     return recoveries;
   }

@@ -36,7 +36,8 @@ final class RepairOutcomes {
         .getCluster()
         .listCoordinators()
         .get(0)
-        .callCoordinator(coordinator -> failures.addAll(coordinator.listFailures(name)));
+        .callCoordinator(
+            coordinator -> failures.addAll(coordinator.getQueries().listFailures(name)));
     job.simulation.runUntil("the failures are listed", () -> !failures.isEmpty());
     assertThat(failures)
         .filteredOn(failure -> failure.task().equals(task))

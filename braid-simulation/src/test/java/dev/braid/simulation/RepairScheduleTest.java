@@ -302,7 +302,7 @@ class RepairScheduleTest {
         .getCluster()
         .listCoordinators()
         .get(0)
-        .callCoordinator(coordinator -> status.complete(coordinator.findJob(name)));
+        .callCoordinator(coordinator -> status.complete(coordinator.getQueries().findJob(name)));
     job.simulation.runUntil("the coordinator replies", status::isDone);
     return status.join().truncatedSources();
   }

@@ -378,8 +378,9 @@ class ReplayScheduleTest {
 
     observer.callCoordinator(
         coordinator ->
-            coordinator.cancelJob(
-                name, CancelMode.FORCE, Callback.of(outcomes::add, outcomes::add)));
+            coordinator
+                .getCommands()
+                .cancelJob(name, CancelMode.FORCE, Callback.of(outcomes::add, outcomes::add)));
 
     job.simulation.runFor(2 * SECOND);
     assertThat(outcomes).isEmpty();

@@ -280,10 +280,12 @@ class RestoreScheduleTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.cancelJob(
-                    job.simulation.getTopology().name(),
-                    CancelMode.CHECKPOINT,
-                    Callback.of(outcomes::add, outcomes::add)));
+                coordinator
+                    .getCommands()
+                    .cancelJob(
+                        job.simulation.getTopology().name(),
+                        CancelMode.CHECKPOINT,
+                        Callback.of(outcomes::add, outcomes::add)));
     job.simulation.runFor(5 * SECOND);
     assertThat(outcomes).containsExactly(true);
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());

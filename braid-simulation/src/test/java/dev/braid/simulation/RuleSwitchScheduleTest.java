@@ -206,8 +206,9 @@ class RuleSwitchScheduleTest {
     JobTopology topology = job.simulation.getTopology();
     callCoordinator(
         node ->
-            node.cancelJob(
-                topology.name(), CancelMode.FORCE, Callback.of(outcomes::add, outcomes::add)));
+            node.getCommands()
+                .cancelJob(
+                    topology.name(), CancelMode.FORCE, Callback.of(outcomes::add, outcomes::add)));
     job.simulation.runUntil("the job is cancelled", () -> !outcomes.isEmpty());
     upgrade.upgradeCluster();
     job.simulation.runFor(15 * SECOND);
@@ -226,7 +227,8 @@ class RuleSwitchScheduleTest {
                 .forEach(node::proposeSwitch));
     job.simulation.runFor(5 * SECOND);
     job.produceKeyEvents(10 * BLOCK_SIZE);
-    callCoordinator(node -> node.resumeJob(topology, Callback.of(outcomes::add, outcomes::add)));
+    callCoordinator(
+        node -> node.getCommands().resumeJob(topology, Callback.of(outcomes::add, outcomes::add)));
 
     assertConvergesWithSwitchAt(UPGRADE_OFFSET);
   }

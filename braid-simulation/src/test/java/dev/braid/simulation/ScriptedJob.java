@@ -10,8 +10,8 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.MessageCodec;
-import dev.braid.core.coordinator.CoordinatorSettings;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.coordinator.JobUpdate;
 import dev.braid.core.host.TaskState;
@@ -255,7 +255,7 @@ final class ScriptedJob {
         .getCluster()
         .listCoordinators()
         .get(0)
-        .callCoordinator(coordinator -> coordinator.updateJob(update, callback));
+        .callCoordinator(coordinator -> coordinator.getCommands().updateJob(update, callback));
     return () -> !replies.isEmpty();
   }
 

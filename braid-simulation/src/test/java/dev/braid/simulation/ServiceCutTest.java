@@ -4,7 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.runtime.RemoteService;

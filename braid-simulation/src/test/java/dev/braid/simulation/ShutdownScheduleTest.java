@@ -232,8 +232,9 @@ class ShutdownScheduleTest {
     AtomicReference<Object> reply = new AtomicReference<>();
     process.callCoordinator(
         coordinator ->
-            coordinator.resumeJob(
-                simulation.getTopology(), Callback.of(reply::set, failure -> {})));
+            coordinator
+                .getCommands()
+                .resumeJob(simulation.getTopology(), Callback.of(reply::set, failure -> {})));
     simulation.runUntil("the job is resumed", () -> reply.get() != null);
     simulation.runFor(delayMillis * MILLISECOND);
 
@@ -254,7 +255,8 @@ class ShutdownScheduleTest {
     Callback<JobTopology> callback = Callback.of(result -> {}, failure -> {});
     coordinators
         .get(1)
-        .callCoordinator(coordinator -> coordinator.resumeJob(simulation.getTopology(), callback));
+        .callCoordinator(
+            coordinator -> coordinator.getCommands().resumeJob(simulation.getTopology(), callback));
     simulation.runFor(2 * SECOND);
     job.runUntilHeld(notices);
     notices.releaseItems();
@@ -474,7 +476,9 @@ class ShutdownScheduleTest {
   private void cancelJob(CancelMode mode) {
     String name = simulation.getTopology().name();
     Callback<Boolean> callback = Callback.of(result -> {}, failure -> {});
-    coordinators.get(1).callCoordinator(coordinator -> coordinator.cancelJob(name, mode, callback));
+    coordinators
+        .get(1)
+        .callCoordinator(coordinator -> coordinator.getCommands().cancelJob(name, mode, callback));
     simulation.runFor(5 * SECOND);
   }
 

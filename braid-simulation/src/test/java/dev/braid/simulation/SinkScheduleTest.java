@@ -162,7 +162,7 @@ class SinkScheduleTest {
     grown.assertConverges();
 
     List<Recovery> recoveries = new ArrayList<>();
-    coordinator.callCoordinator(node -> recoveries.addAll(node.listRecoveries("job")));
+    coordinator.callCoordinator(node -> recoveries.addAll(node.getQueries().listRecoveries("job")));
     simulation.runFor(SECOND);
     assertThat(grown.getEpoch(grown.owner)).isEqualTo(2);
     assertThat(recoveries)

@@ -138,8 +138,9 @@ class SlowSinkScheduleTest {
 
     observer.callCoordinator(
         coordinator ->
-            coordinator.cancelJob(
-                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+            coordinator
+                .getCommands()
+                .cancelJob(name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
 
     job.simulation.runFor(40 * SECOND);
     assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLING);
@@ -194,8 +195,9 @@ class SlowSinkScheduleTest {
 
     observer.callCoordinator(
         coordinator ->
-            coordinator.cancelJob(
-                name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
+            coordinator
+                .getCommands()
+                .cancelJob(name, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {})));
     job.simulation.runFor(5 * SECOND);
 
     assertThat(observer.findJobState(name)).isEqualTo(JobStatus.State.CANCELLING);

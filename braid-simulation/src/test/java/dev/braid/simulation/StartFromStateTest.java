@@ -400,7 +400,8 @@ class StartFromStateTest {
   private static void resumeJob(ScriptedJob job) {
     JobSuccession.<JobTopology>runOperation(
         job,
-        (coordinator, callback) -> coordinator.resumeJob(job.simulation.getTopology(), callback));
+        (coordinator, callback) ->
+            coordinator.getCommands().resumeJob(job.simulation.getTopology(), callback));
   }
 
   private static void assertContinuesAfterClusterCrash(ScriptedJob job) {

@@ -107,12 +107,14 @@ class TakeoverAtUpgradeTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.replaceClaim(
-                    job.simulation.getTopology().id(),
-                    0,
-                    TopicClaim.INITIAL,
-                    claim,
-                    Callback.of(replies::add, replies::add)));
+                coordinator
+                    .getCommands()
+                    .replaceClaim(
+                        job.simulation.getTopology().id(),
+                        0,
+                        TopicClaim.INITIAL,
+                        claim,
+                        Callback.of(replies::add, replies::add)));
     job.simulation.runUntil("the claim is stored", () -> !replies.isEmpty());
     assertThat(replies).containsExactly(claim);
   }

@@ -48,7 +48,9 @@ class TakeoverScheduleTest {
         .get(0)
         .callCoordinator(
             coordinator ->
-                coordinator.fenceReplacedCoordinators(Callback.of(ids -> {}, failure -> {})));
+                coordinator
+                    .getCommands()
+                    .fenceReplacedCoordinators(Callback.of(ids -> {}, failure -> {})));
     job.runWithLoad(9 * SECOND, SECOND);
     assertOwnerHasRecovered();
   }

@@ -12,7 +12,7 @@ import dev.braid.cli.load.TerminationSignal;
 import dev.braid.cli.pollenfeed.Violations;
 import dev.braid.connectors.storage.BlockingObjectStore;
 import dev.braid.connectors.storage.BlockingObjectStores;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.state.store.StoreSettings;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,7 +1,7 @@
 package dev.braid.cli.cluster;
 
 import dev.braid.cli.CommandException;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;

@@ -3,7 +3,7 @@ package dev.braid.cli.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.braid.cli.CommandException;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

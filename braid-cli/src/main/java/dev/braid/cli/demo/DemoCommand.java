@@ -5,7 +5,7 @@ import dev.braid.cli.cluster.TemporaryCluster;
 import dev.braid.cli.load.TerminationSignal;
 import dev.braid.cli.load.Workload;
 import dev.braid.cli.pollenfeed.Verification;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.braid.cli.node;
 
 import dev.braid.cli.cluster.CoordinatorOptions;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.server.node.CoordinatorNode;
 import dev.braid.server.node.Node;
 import dev.braid.server.node.NodeOptions;

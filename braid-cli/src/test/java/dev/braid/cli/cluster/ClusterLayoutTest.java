@@ -3,7 +3,7 @@ package dev.braid.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

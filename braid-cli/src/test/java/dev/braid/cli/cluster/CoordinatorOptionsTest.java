@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.DurationConverter;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,6 @@
 package dev.braid.connectors.storage;
 
-import dev.braid.core.coordinator.StoreOrigin;
+import dev.braid.core.coordinator.store.StoreOrigin;
 import java.util.concurrent.TimeUnit;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.NonRetryableException;

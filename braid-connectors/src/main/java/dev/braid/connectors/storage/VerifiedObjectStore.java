@@ -1,6 +1,6 @@
 package dev.braid.connectors.storage;
 
-import dev.braid.core.coordinator.StoreOrigin;
+import dev.braid.core.coordinator.store.StoreOrigin;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore.ObjectSummary;

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;

@@ -1,6 +1,5 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.control.ControlEnvironment;
@@ -21,44 +20,55 @@ import dev.braid.core.control.ControlMessage.StoredChange;
 import dev.braid.core.control.ControlMessage.TaskReports;
 import dev.braid.core.control.ControlMessage.VersionNotice;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.MessageCodec;
 import dev.braid.core.control.Messenger;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.grant.GrantLog;
+import dev.braid.core.coordinator.grant.LeaseGranter;
+import dev.braid.core.coordinator.grant.PauseDetector;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.peer.Membership;
+import dev.braid.core.coordinator.peer.PauseGuard;
+import dev.braid.core.coordinator.peer.PeerTracker;
+import dev.braid.core.coordinator.peer.PredecessorCheck;
+import dev.braid.core.coordinator.peer.RemainingMajority;
+import dev.braid.core.coordinator.peer.ReportRelay;
+import dev.braid.core.coordinator.peer.StateCopier;
+import dev.braid.core.coordinator.peer.StatusClock;
+import dev.braid.core.coordinator.peer.TakeoverCheck;
+import dev.braid.core.coordinator.report.PreloadTable;
+import dev.braid.core.coordinator.report.ReportTable;
+import dev.braid.core.coordinator.report.StatisticsTable;
+import dev.braid.core.coordinator.store.StatePublisher;
+import dev.braid.core.coordinator.store.StateReplica;
+import dev.braid.core.coordinator.store.StoreProbe;
 import dev.braid.core.host.TaskReport;
-import dev.braid.core.host.TaskState;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.SwitchProposal;
-import dev.braid.core.job.TaskId;
 import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
-import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
-import dev.braid.core.placement.TopicClaim;
-import dev.braid.core.placement.TopicRetention;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
-import dev.braid.core.repair.RepairPlan;
 import dev.braid.state.object.ObjectStore;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One coordinator. It keeps no local state, and any coordinator may write the stored one.
+ * One coordinator: it dispatches messages to its parts, and runs the planning rounds. It keeps no
+ * local state, and any coordinator may write the stored one.
  *
  * <p>All callbacks of the store, and all methods but {@link #receiveMessage}, run on one thread.
- * Call {@link #step} after any of them. An operation's callback runs in a later step, and its
- * failure is an {@link OperationException}.
+ * Call {@link #step} after any of them.
  */
 public final class Coordinator {
-  private final ControlEnvironment environment;
   private final Clock clock;
   private final Consumer<String> onFatalError;
   private final Messenger messenger;
@@ -77,8 +87,8 @@ public final class Coordinator {
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
-  private final StatusRelay statusRelay;
-  private final ReportRelay reportRelay;
+  private final PeerExchange peerExchange;
+  private final HeartbeatHandler heartbeats;
   private final PreloadTable preloads = new PreloadTable();
   private final StatisticsTable statistics;
   private final RecoveryLog recoveries;
@@ -86,11 +96,10 @@ public final class Coordinator {
   private final DeletionChecks deletionChecks;
   private final Planner planner;
   private final OperationQueue operations;
-  private final StatusView statusView;
+  private final Commands commands;
+  private final StatusQueries queries;
   private final RoundSchedule rounds;
-  private @Nullable PeerStatus lastStatus;
   private boolean isHalted;
-  private boolean isExiting;
 
   /**
    * Creates a coordinator, which starts with its first step.
@@ -108,7 +117,6 @@ public final class Coordinator {
       CriticalSection grantSection,
       Consumer<String> onFatalError) {
     JobDefinition.initializeCodec();
-    this.environment = environment;
     this.onFatalError = onFatalError;
     clock = environment.clock();
     grants = new GrantLog(grantSection);
@@ -149,8 +157,6 @@ public final class Coordinator {
     fenceNotifier = new FenceNotifier(messenger);
     reports = new ReportTable(clock);
     statistics = new StatisticsTable(clock);
-    statusRelay = new StatusRelay(messenger, peers, detector);
-    reportRelay = new ReportRelay(messenger, detector, reports);
     recoveries = new RecoveryLog(clock, detector, reports);
     deletionChecks = new DeletionChecks(clock);
     shutdown = new ShutdownTracker(clock, replica, peers, detector, reports, deletionChecks);
@@ -167,7 +173,49 @@ public final class Coordinator {
             deletionChecks,
             this::requestRound);
     operations = new OperationQueue(clock, replica);
-    statusView = new StatusView(detector, peers, reports, preloads, planner::isQuarantined);
+    heartbeats =
+        new HeartbeatHandler(clock, replica, messenger, granter, detector, reports, planner);
+    peerExchange =
+        new PeerExchange(
+            clock,
+            replica,
+            messenger,
+            rounds,
+            membership,
+            peers,
+            detector,
+            grants,
+            shutdown,
+            new ReportRelay(messenger, detector, reports));
+    commands =
+        new Commands(
+            clock,
+            environment.random(),
+            replica,
+            operations,
+            rounds,
+            peers,
+            detector,
+            reports,
+            deletionChecks,
+            pauseGuard,
+            this::isReady);
+    queries =
+        new StatusQueries(
+            replica,
+            new StatusView(detector, peers, reports, preloads, planner::isQuarantined),
+            detector,
+            takeover,
+            recoveries,
+            statistics);
+  }
+
+  public Commands getCommands() {
+    return commands;
+  }
+
+  public StatusQueries getQueries() {
+    return queries;
   }
 
   /** Returns whether this process has read the store, holds its slot and grants leases. */
@@ -221,7 +269,10 @@ public final class Coordinator {
       Envelope envelope = MessageCodec.decodeEnvelope(bytes);
       if (granter.tryGrantLease(envelope)) {
         long arrivalNanos = clock.getNanos();
-        return () -> handleGrantedHeartbeat((Heartbeat) envelope.message(), arrivalNanos);
+        return () -> {
+          checkForPause();
+          heartbeats.handleGrantedHeartbeat((Heartbeat) envelope.message(), arrivalNanos);
+        };
       }
     }
     return () -> handleMessage(bytes);
@@ -251,23 +302,23 @@ public final class Coordinator {
     String sender = envelope.senderAddress();
     ControlMessage message = envelope.message();
     if (message instanceof Heartbeat heartbeat) {
-      handleHeartbeat(envelope, heartbeat);
+      heartbeats.handleHeartbeat(envelope, heartbeat);
     } else if ((message instanceof PeerStatus || message instanceof StoredChange)
-        && !listPeerAddresses().contains(sender)) {
+        && !peerExchange.listPeerAddresses().contains(sender)) {
       // The sender is a new peer, or runs on a copy of the store. Only the store can tell.
       replica.requestRead();
       requestRound();
     } else if (message instanceof PeerStatus status) {
-      handlePeerStatus(status, /* isRelayed= */ false);
-      reportRelay.sendReports(sender, status.unheardSessions());
+      peerExchange.handlePeerStatus(sender, status);
     } else if (message instanceof StateCopyRequest request) {
-      if (isGranting() && listPeerAddresses().contains(sender)) {
+      if (isGranting() && peerExchange.listPeerAddresses().contains(sender)) {
         messenger.sendMessage(
             sender, new StateCopy(request.stamp(), getClusterState().createSnapshot()));
       }
     } else if (message instanceof RelayedStatus relayed) {
-      handleRelayedStatus(sender, relayed);
-    } else if (message instanceof RelayedReports relayed && listPeerAddresses().contains(sender)) {
+      peerExchange.handleRelayedStatus(sender, relayed, isGranting());
+    } else if (message instanceof RelayedReports relayed
+        && peerExchange.listPeerAddresses().contains(sender)) {
       for (TaskReports taskReports : relayed.sessions()) {
         detector.recordPeerContact(taskReports.session());
         handleTaskReports(taskReports);
@@ -333,27 +384,9 @@ public final class Coordinator {
     return Math.min(rounds.getNextRoundNanos(), isHalted ? Clock.NEVER : replica.sendDueAttempts());
   }
 
-  /** Stores a new job, or resumes a cancelled one that has the same name and plan. */
-  public void submitJob(JobSubmission submission, Callback<JobTopology> callback) {
-    addOperation(new SubmitOperation(submission, environment.random()), callback);
-  }
-
-  /**
-   * Stores a job that starts from a cancelled one's state. Its {@link JobOrigin} later has the
-   * outcome.
-   */
-  public void submitDerivedJob(DerivedSubmission submission, Callback<JobTopology> callback) {
-    addOperation(new SubmitOperation(submission, environment.random()), callback);
-  }
-
   /** Without {@code inspector}, this coordinator starts no job from another one's state. */
   public void setInputInspector(InputInspector inspector) {
     planner.setInputInspector(inspector);
-  }
-
-  /** Resumes exactly this cancelled job. Unlike a submission, it never creates a new one. */
-  public void resumeJob(JobTopology job, Callback<JobTopology> callback) {
-    addOperation(new ResumeOperation(job), callback);
   }
 
   /**
@@ -363,96 +396,14 @@ public final class Coordinator {
     planner.recordSwitchProposal(new ControlMessage.RuleSwitchRequest(proposal), getClusterState());
   }
 
-  public void updateJob(JobUpdate update, Callback<JobTopology> callback) {
-    addOperation(new UpdateOperation(update, peers, reports), callback);
-  }
-
-  /**
-   * Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. The
-   * result tells whether its state covers all that it has published.
-   */
-  public void cancelJob(String jobName, CancelMode mode, Callback<Boolean> callback) {
-    cancelJob(new CancelTarget(jobName, null, null), mode, callback);
-  }
-
-  public void cancelJob(CancelTarget target, CancelMode mode, Callback<Boolean> callback) {
-    long arrivalNanos = clock.getNanos();
-    addOperation(
-        new CancelOperation(
-            target,
-            mode,
-            new CancelPlanner(reports, deletionChecks),
-            () -> pauseGuard.hasJobChangedDuringPause(target.jobName(), arrivalNanos)),
-        callback);
-  }
-
-  /** Gives a task that has reported {@link TaskState#FAILED} a new epoch. */
-  public void restartFailedTask(String jobName, TaskId task, Callback<JobTopology> callback) {
-    addOperation(new RestartOperation(jobName, task, reports), callback);
-  }
-
-  /** Applies a plan that was made for {@link #listFailures}, unless the job has changed since. */
-  public void repairJob(RepairPlan plan, Callback<JobTopology> callback) {
-    addOperation(new RepairOperation(plan, /* permitsCancellingJob= */ false), callback);
-  }
-
-  /** Applies a plan that only rebuilds sink tasks, even while the job is being cancelled. */
-  public void rewriteResults(RepairPlan plan, Callback<JobTopology> callback) {
-    addOperation(new RepairOperation(plan, /* permitsCancellingJob= */ true), callback);
-  }
-
   /** Makes every stop wait for {@code checker}. Without one, no record counts as deleted. */
   public void setDeletionChecker(DeletionChecker checker) {
     deletionChecks.setChecker(checker);
   }
 
-  /** Replaces a sink's claim if it equals {@code expected}, and completes with the stored one. */
-  public void replaceClaim(
-      int jobId,
-      int sinkIndex,
-      TopicClaim expected,
-      TopicClaim replacement,
-      Callback<TopicClaim> callback) {
-    addOperation(new ClaimOperation(jobId, sinkIndex, expected, replacement), callback);
-  }
-
-  /** Replaces a result topic's retention if it equals {@code expected}. */
-  public void replaceRetention(
-      int jobId, TopicRetention expected, TopicRetention replacement, Callback<Boolean> callback) {
-    addOperation(new RetentionOperation(jobId, expected, replacement), callback);
-  }
-
-  /** Returns the reports of the job's tasks that have failed or know of a result loss. */
-  public List<TaskReport> listFailures(String jobName) {
-    JobState job = getClusterState().findJob(jobName);
-    return job == null ? List.of() : statusView.listFailures(getClusterState(), job);
-  }
-
-  /**
-   * Makes a worker give up its tasks and get no others until it restarts. Completes once that is
-   * stored, with the number of tasks that the worker still has.
-   */
-  public void drainWorker(String workerId, Callback<Integer> callback) {
-    drainWorker(workerId, /* mayBegin= */ true, callback);
-  }
-
-  /** Unless {@code mayBegin}, it only reports on a drain that has begun. */
-  public void drainWorker(String workerId, boolean mayBegin, Callback<Integer> callback) {
-    addOperation(new DrainOperation(workerId, mayBegin, detector), callback);
-  }
-
-  /**
-   * Takes the operator's statement that all replaced coordinators have ended. Completes with the
-   * ids of the coordinators that this has admitted.
-   */
-  public void fenceReplacedCoordinators(Callback<List<String>> callback) {
-    addOperation(new FenceOperation(), callback);
-  }
-
   /** Tells the peers that this process is about to exit. Call it again to learn their answer. */
   public RemainingMajority announceExit() {
-    isExiting = true;
-    return peers.checkRemainingMajority(membership.getSlot(), getClusterState());
+    return peerExchange.announceExit();
   }
 
   /**
@@ -463,105 +414,12 @@ public final class Coordinator {
     return shutdown.prepareShutdown(getClusterState());
   }
 
-  public ClusterStatus getClusterStatus() {
-    return statusView.describeCluster(getClusterState(), replica.isStoreReachable());
-  }
-
-  /** Returns the message for the operator, while tasks wait for a coordinator's admission. */
-  public Optional<String> describeTakeoverWait() {
-    return takeover.describeWait(getClusterState());
-  }
-
-  public HeartbeatStatistics collectHeartbeatStatistics() {
-    return detector.collectStatistics();
-  }
-
-  /** Returns what the workers have sent in the last seconds, for the tasks of all jobs. */
-  public List<PushedStatistics> listPushedStatistics() {
-    return statistics.listRecentReports();
-  }
-
-  public List<JobStatus> listJobs() {
-    ClusterState state = getClusterState();
-    return state.getJobs().stream().map(job -> statusView.describeJob(state, job)).toList();
-  }
-
-  /**
-   * Reads the store if an unreachable peer may have submitted or resumed {@code jobName}, and
-   * completes with whether it has. A cancellation that names an outdated status would be refused.
-   */
-  public void refreshJob(String jobName, Callback<Boolean> callback) {
-    ClusterState state = getClusterState();
-    JobState job = state.findJob(jobName);
-    if ((job == null || job.getDefinition().phase() != JobDefinition.Phase.RUNNING)
-        && isReady()
-        && replica.isStoreReachable()
-        && !IntStream.range(0, state.getCoordinators().size()).allMatch(peers::isReachable)) {
-      addOperation(new RefreshOperation(), callback);
-    } else {
-      callback.handleSuccess(false);
-    }
-  }
-
-  /** Completes once {@link #getClusterState} has every change that was stored before the call. */
-  public void refreshState(Callback<Boolean> callback) {
-    addOperation(new RefreshOperation(), callback);
-  }
-
-  public @Nullable JobStatus findJob(String jobName) {
-    JobState job = getClusterState().findJob(jobName);
-    return job == null ? null : statusView.describeJob(getClusterState(), job);
-  }
-
-  /** Returns the job's tasks in the order of {@link JobTopology#listTasks}, or none. */
-  public List<TaskStatus> listTasks(String jobName) {
-    JobState job = getClusterState().findJob(jobName);
-    return job == null ? List.of() : statusView.describeTasks(getClusterState(), job);
-  }
-
-  /** Returns the job's recent recoveries that this process has seen, newest first. */
-  public List<Recovery> listRecoveries(String jobName) {
-    JobState job = getClusterState().findJob(jobName);
-    return job == null ? List.of() : recoveries.listRecoveries(job.getId(), getClusterState());
-  }
-
   private void copyState(Envelope envelope) {
     if (envelope.message() instanceof PeerStatus) {
       stateCopier.maybeRequestCopy(envelope.senderAddress());
     } else if (envelope.message() instanceof StateCopy copy) {
       stateCopier.recordCopy(envelope.senderAddress(), copy).ifPresent(replica::adoptCopy);
     }
-  }
-
-  /** Handles a heartbeat that {@link #receiveMessage} has not granted. */
-  private void handleHeartbeat(Envelope envelope, Heartbeat heartbeat) {
-    checkReportSequence(heartbeat);
-    boolean isGranted = granter.tryGrantLease(envelope);
-    recordHeartbeat(heartbeat, isGranted, clock.getNanos());
-    if (!isGranted) {
-      messenger.sendMessage(
-          envelope.senderAddress(), new VersionNotice(getClusterState().getVersion()));
-    }
-  }
-
-  private void handleGrantedHeartbeat(Heartbeat heartbeat, long arrivalNanos) {
-    checkForPause();
-    checkReportSequence(heartbeat);
-    recordHeartbeat(heartbeat, /* isGranted= */ true, arrivalNanos);
-  }
-
-  /** Messages are handled in order, so a report that the heartbeat names and this lacks is lost. */
-  private void checkReportSequence(Heartbeat heartbeat) {
-    long receivedSequence = reports.getReceivedSequence(heartbeat.session());
-    if (receivedSequence < heartbeat.reportSequence()) {
-      granter.recordReportLoss(heartbeat.session(), receivedSequence);
-    }
-  }
-
-  private void recordHeartbeat(Heartbeat heartbeat, boolean isGranted, long arrivalNanos) {
-    detector.recordHeartbeat(heartbeat.session(), heartbeat.health(), arrivalNanos);
-    planner.recordHealth(heartbeat, getClusterState());
-    detector.recordLeaseStatus(heartbeat.session(), isGranted, heartbeat.lease().wasValid());
   }
 
   private LeaseGranter.@Nullable Permit createPermit() {
@@ -575,32 +433,10 @@ public final class Coordinator {
         : null;
   }
 
-  private void handleRelayedStatus(String workerAddress, RelayedStatus relayed) {
-    if (!listPeerAddresses().contains(relayed.originAddress())) {
-      return;
-    }
-
-    handlePeerStatus(relayed.status(), /* isRelayed= */ true);
-    if (relayed.needsReply() && isGranting() && lastStatus != null) {
-      statusRelay.sendReply(workerAddress, relayed, lastStatus);
-    }
-  }
-
-  private void handlePeerStatus(PeerStatus status, boolean isRelayed) {
-    peers.recordStatus(status, isRelayed, getClusterState());
-    peers.updateConfirmations(membership.getSlot(), getClusterState());
-    if (status.stateVersion() > getClusterState().getVersion() && replica.isStoreReachable()) {
-      replica.requestRead();
-    }
-    if (!status.suspectedSessions().isEmpty() || !status.confirmedSessions().isEmpty()) {
-      requestRound();
-    }
-  }
-
   private void handleSessionEnd(SessionEnded ended) {
     if (planner.recordSessionEnd(ended, getClusterState())) {
       // The sender tries only once, and may not reach the coordinator that writes.
-      messenger.broadcastMessage(listPeerAddresses(), ended);
+      messenger.broadcastMessage(peerExchange.listPeerAddresses(), ended);
       requestRound();
     }
   }
@@ -656,7 +492,7 @@ public final class Coordinator {
 
     pauseGuard.maybeResumeWithoutRead(membership.getSlot());
     if (isGranting()) {
-      publishStatus(isTick);
+      peerExchange.publishStatus(isTick);
       sendFenceNotices();
     }
     if (isTick && membership.isRegistered()) {
@@ -678,7 +514,8 @@ public final class Coordinator {
       shutdown.editStopRecords(draft, membership.getSlot());
     }
     if (!draft.isEmpty()) {
-      messenger.broadcastMessage(listPeerAddresses(), new ControlMessage.WriteNotice());
+      messenger.broadcastMessage(
+          peerExchange.listPeerAddresses(), new ControlMessage.WriteNotice());
     }
     boolean shouldWrite =
         isReady()
@@ -690,42 +527,6 @@ public final class Coordinator {
     }
   }
 
-  /** Tells the peers at every tick, and at once when a suspicion or confirmation has changed. */
-  private void publishStatus(boolean isTick) {
-    ClusterState state = getClusterState();
-    PeerStatus previous = lastStatus;
-    PeerStatus status =
-        new PeerStatus(
-            membership.getSlot(),
-            membership.getGeneration(),
-            previous == null ? 1 : previous.sequence() + 1,
-            state.getVersion(),
-            replica.isStoreReachable(),
-            reportRelay.listUnheardSessions(),
-            detector.listSuspectedSessions(),
-            grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()),
-            peers.listExitingSlots(membership.getSlot(), isExiting || shutdown.hasOwnRequest()),
-            peers.listStamps(membership.getSlot(), state));
-    lastStatus = status;
-    peers.recordStatus(status, /* isRelayed= */ false, state);
-    peers.updateConfirmations(membership.getSlot(), state);
-    if (isTick
-        || previous == null
-        || !status.suspectedSessions().equals(previous.suspectedSessions())
-        || !status.confirmedSessions().equals(previous.confirmedSessions())) {
-      messenger.broadcastMessage(listPeerAddresses(), status);
-      statusRelay.sendToUnheardPeers(status, state);
-    }
-  }
-
-  private List<String> listPeerAddresses() {
-    List<NodeInfo> nodes = getClusterState().listCoordinatorNodes();
-    return IntStream.range(0, nodes.size())
-        .filter(slot -> slot != membership.getSlot())
-        .mapToObj(slot -> nodes.get(slot).address())
-        .toList();
-  }
-
   private void checkForPause() {
     detector.recordActivity();
     long pauseNanos = pauses.measurePauseNanos();
@@ -735,11 +536,6 @@ public final class Coordinator {
       requestRound();
     }
     granter.setPermit(createPermit());
-  }
-
-  private <T> void addOperation(Operation<T> operation, Callback<T> callback) {
-    operations.addOperation(operation, callback);
-    requestRound();
   }
 
   private void requestRound() {
@@ -785,7 +581,7 @@ public final class Coordinator {
 
     @Override
     public void handleOwnWrite(StateChange change, String tag) {
-      messenger.broadcastMessage(listPeerAddresses(), new StoredChange(change, tag));
+      messenger.broadcastMessage(peerExchange.listPeerAddresses(), new StoredChange(change, tag));
       publisher.publishChange(change);
       planner.logRevocations(change);
     }

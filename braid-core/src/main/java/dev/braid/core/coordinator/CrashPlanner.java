@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.CrashReport;
+import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CrashRecord;
 import dev.braid.core.placement.JobState;

@@ -7,7 +7,7 @@ import dev.braid.core.job.JobTopology;
 public interface DeletionChecker {
   /**
    * Completes with whether Kafka has deleted no row that {@code job} counts as written. It fails if
-   * the check must be repeated, as it must after {@link Coordinator#rewriteResults}.
+   * the check must be repeated, as it must after {@link Commands#rewriteResults}.
    */
   void checkTopics(JobTopology job, Callback<Boolean> callback);
 }

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.WorkerSession;

@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.EarlySuccessor;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Messenger;
+import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.Successor;

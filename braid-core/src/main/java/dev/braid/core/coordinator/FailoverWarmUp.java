@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.coordinator.peer.Membership;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.CoordinatorRecord.Admission;

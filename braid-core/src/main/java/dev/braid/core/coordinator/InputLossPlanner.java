@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.TaskKind;

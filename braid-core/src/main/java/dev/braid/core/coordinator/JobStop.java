@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;

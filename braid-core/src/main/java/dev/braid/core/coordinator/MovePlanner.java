@@ -1,6 +1,10 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.CoordinatorSettings;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.report.PreloadTable;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.LoadTable;

@@ -1,6 +1,8 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.report.PreloadTable;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.coordinator.store.StateReplica;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateDraft;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;

@@ -3,6 +3,8 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.peer.PeerTracker;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.StateChange;

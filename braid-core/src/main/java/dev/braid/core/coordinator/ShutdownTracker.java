@@ -2,6 +2,10 @@ package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.peer.PeerTracker;
+import dev.braid.core.coordinator.report.ReportTable;
+import dev.braid.core.coordinator.store.StateReplica;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;

@@ -3,6 +3,8 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;

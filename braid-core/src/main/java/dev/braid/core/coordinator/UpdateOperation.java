@@ -1,5 +1,7 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.coordinator.peer.PeerTracker;
+import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;

@@ -18,7 +18,7 @@ class BusyCoordinatorTest {
     }
 
     assertThat(cluster.listEpochs()).containsOnly(1);
-    assertThat(cluster.getCoordinator().collectHeartbeatStatistics().timeoutNanos())
+    assertThat(cluster.getCoordinator().getQueries().collectHeartbeatStatistics().timeoutNanos())
         .containsOnly(ControlSettings.DEFAULT.getMinSuspicionTimeoutNanos());
   }
 

@@ -29,7 +29,7 @@ class ControlBudgetTest {
       heartbeatCount += silent.receivedBytes > receivedBytes ? 1 : 0;
     }
     assertThat(heartbeatCount).isEqualTo(4);
-    assertThat(cluster.getCoordinator().collectHeartbeatStatistics().timeoutNanos())
+    assertThat(cluster.getCoordinator().getQueries().collectHeartbeatStatistics().timeoutNanos())
         .containsOnly(ControlSettings.DEFAULT.getMinSuspicionTimeoutNanos());
 
     long receivedBytes = silent.receivedBytes;

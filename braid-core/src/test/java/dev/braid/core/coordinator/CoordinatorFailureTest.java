@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
 import java.util.Collections;
@@ -58,7 +59,8 @@ class CoordinatorFailureTest {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
     cluster.store.isUnreachable = process -> true;
     cluster.assertHoldsFor(120_000, cluster::isJobRunning);
-    assertThat(cluster.getCoordinator().getClusterStatus().isStoreReachable()).isFalse();
+    assertThat(cluster.getCoordinator().getQueries().getClusterStatus().isStoreReachable())
+        .isFalse();
 
     cluster.store.isUnreachable = process -> false;
     cluster.assertHoldsFor(5000, cluster::isJobRunning);
@@ -187,6 +189,7 @@ class CoordinatorFailureTest {
 
     cluster.assertHoldsFor(5000, () -> !cluster.workers.get(1).agent.isReady());
 
-    assertThat(cluster.getCoordinator().getClusterStatus().countActiveWorkers()).isEqualTo(2);
+    assertThat(cluster.getCoordinator().getQueries().getClusterStatus().countActiveWorkers())
+        .isEqualTo(2);
   }
 }

@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.coordinator.peer.RemainingMajority;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import java.util.List;
@@ -157,15 +158,16 @@ class CoordinatorLinkTest {
     cutLink(cluster.getObserver(), other, Direction.BOTH);
     cluster.cancelJob(false);
     cluster.runFor(2000);
-    JobTopology job = other.coordinator.findJob(TestCluster.JOB_NAME).topology();
+    JobTopology job = other.coordinator.getQueries().findJob(TestCluster.JOB_NAME).topology();
     cluster.<JobTopology>runOperation(
-        (coordinator, callback) -> coordinator.resumeJob(job, callback));
+        (coordinator, callback) -> coordinator.getCommands().resumeJob(job, callback));
 
     cluster.<Boolean>runOperation(
         (observer, callback) ->
-            other.submitAction(0, () -> other.coordinator.refreshJob(job.name(), callback)));
+            other.submitAction(
+                0, () -> other.coordinator.getCommands().refreshJob(job.name(), callback)));
 
-    assertThat(other.coordinator.findJob(job.name()).resumeCount()).isEqualTo(1);
+    assertThat(other.coordinator.getQueries().findJob(job.name()).resumeCount()).isEqualTo(1);
   }
 
   @Test
@@ -191,7 +193,7 @@ class CoordinatorLinkTest {
     worker.endEpoch(worker.epochs.get(0), TaskState.FAILED, "cause");
     cluster.runFor(500);
 
-    assertThat(cluster.getCoordinator().listFailures(TestCluster.JOB_NAME)).hasSize(1);
+    assertThat(cluster.getCoordinator().getQueries().listFailures(TestCluster.JOB_NAME)).hasSize(1);
   }
 
   private void assertDrainAndRecoveryFinish() {

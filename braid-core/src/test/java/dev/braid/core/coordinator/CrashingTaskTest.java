@@ -38,7 +38,7 @@ class CrashingTaskTest {
 
     cluster.<JobTopology>runOperation(
         (coordinator, callback) ->
-            coordinator.restartFailedTask(TestCluster.JOB_NAME, task, callback));
+            coordinator.getCommands().restartFailedTask(TestCluster.JOB_NAME, task, callback));
     cluster.awaitRunningJob(1000);
     endWorker(task, true);
     assertOnlyTaskHasFailed(task);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.coordinator.OperationException.Reason;
+import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -116,10 +117,12 @@ class JobOperationsTest {
         () ->
             cluster.<Boolean>runOperation(
                 (coordinator, callback) ->
-                    coordinator.cancelJob(
-                        new CancelTarget(topology.name(), topology.uniqueName(), null),
-                        CancelMode.DELETE_STATE,
-                        callback)),
+                    coordinator
+                        .getCommands()
+                        .cancelJob(
+                            new CancelTarget(topology.name(), topology.uniqueName(), null),
+                            CancelMode.DELETE_STATE,
+                            callback)),
         Reason.CONFLICT,
         "is not the instance");
 
@@ -137,7 +140,7 @@ class JobOperationsTest {
 
     assertRefused(() -> cluster.cancelJob(true), Reason.UNAVAILABLE, "may still take effect");
 
-    cluster.runUntil(() -> cluster.getCoordinator().listJobs().isEmpty(), 60_000);
+    cluster.runUntil(() -> cluster.getCoordinator().getQueries().listJobs().isEmpty(), 60_000);
     assertThat(cluster.store.objects.keySet()).noneMatch(name -> name.startsWith("jobs/"));
   }
 
@@ -151,10 +154,12 @@ class JobOperationsTest {
         resumeCount ->
             cluster.runOperation(
                 (coordinator, callback) ->
-                    coordinator.cancelJob(
-                        new CancelTarget(topology.name(), topology.uniqueName(), resumeCount),
-                        CancelMode.CHECKPOINT,
-                        callback));
+                    coordinator
+                        .getCommands()
+                        .cancelJob(
+                            new CancelTarget(topology.name(), topology.uniqueName(), resumeCount),
+                            CancelMode.CHECKPOINT,
+                            callback));
 
     assertRefused(
         () -> assertThat(cancelJob.apply(0)).isNotNull(), Reason.CONFLICT, "has been resumed");
@@ -170,8 +175,10 @@ class JobOperationsTest {
     List<Object> outcomes = new ArrayList<>();
     Runnable request =
         () ->
-            paused.coordinator.cancelJob(
-                topology.name(), mode, Callback.of(outcomes::add, outcomes::add));
+            paused
+                .coordinator
+                .getCommands()
+                .cancelJob(topology.name(), mode, Callback.of(outcomes::add, outcomes::add));
     paused.pauseProcess(10_000);
     paused.submitAction(0, request);
     cluster.cancelJob(mode == CancelMode.DELETE_STATE);
@@ -211,7 +218,8 @@ class JobOperationsTest {
     assertRefused(
         () ->
             cluster.<Integer>runOperation(
-                (coordinator, callback) -> coordinator.drainWorker("worker-0", false, callback)),
+                (coordinator, callback) ->
+                    coordinator.getCommands().drainWorker("worker-0", false, callback)),
         Reason.CONFLICT,
         "is not draining");
   }
@@ -263,11 +271,11 @@ class JobOperationsTest {
     assertRefused(
         () ->
             cluster.<JobTopology>runOperation(
-                (coordinator, callback) -> coordinator.resumeJob(topology, callback)),
+                (coordinator, callback) -> coordinator.getCommands().resumeJob(topology, callback)),
         Reason.CONFLICT,
         "state has been deleted");
 
-    assertThat(cluster.getCoordinator().listJobs()).isEmpty();
+    assertThat(cluster.getCoordinator().getQueries().listJobs()).isEmpty();
   }
 
   @Test
@@ -301,7 +309,7 @@ class JobOperationsTest {
             StoredState.OBJECT_NAME,
             "jobs/other/0",
             "cluster/deleted-jobs/0000000001-" + topology.uniqueName());
-    assertThat(cluster.getCoordinator().listJobs()).isEmpty();
+    assertThat(cluster.getCoordinator().getQueries().listJobs()).isEmpty();
     assertRefused(() -> cluster.cancelJob(false), Reason.NOT_FOUND, "does not exist");
     JobTopology second = cluster.submitJob(createOtherPlan());
     assertThat(second.id()).isGreaterThan(topology.id());
@@ -354,7 +362,7 @@ class JobOperationsTest {
     }
     cluster.runFor(6000);
 
-    assertThat(cluster.getCoordinator().listJobs())
+    assertThat(cluster.getCoordinator().getQueries().listJobs())
         .extracting(job -> job.topology().id())
         .containsExactlyElementsOf(IntStream.rangeClosed(1, 11).boxed().toList());
   }
@@ -368,13 +376,13 @@ class JobOperationsTest {
   }
 
   private JobStatus getJob() {
-    return cluster.getCoordinator().findJob(TestCluster.JOB_NAME);
+    return cluster.getCoordinator().getQueries().findJob(TestCluster.JOB_NAME);
   }
 
   private void restartFailedTask() {
     cluster.<JobTopology>runOperation(
         (coordinator, callback) ->
-            coordinator.restartFailedTask(TestCluster.JOB_NAME, task, callback));
+            coordinator.getCommands().restartFailedTask(TestCluster.JOB_NAME, task, callback));
   }
 
   private JobSubmission createOtherPlan() {

@@ -90,7 +90,7 @@ class LeaseRaceTest {
     assertThat(first.coordinator.isReady()).isTrue();
     assertThat(third.coordinator.isReady()).isTrue();
     assertThat(victim.agent.isReady()).isFalse();
-    assertThat(replacement.coordinator.findJob(TestCluster.JOB_NAME).state())
+    assertThat(replacement.coordinator.getQueries().findJob(TestCluster.JOB_NAME).state())
         .isEqualTo(JobStatus.State.RUNNING);
   }
 

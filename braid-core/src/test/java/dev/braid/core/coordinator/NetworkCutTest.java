@@ -235,7 +235,7 @@ class NetworkCutTest extends PartialFailureFixture {
   }
 
   private ClusterStatus.WorkerState getState(TestWorker worker) {
-    return cluster.getCoordinator().getClusterStatus().workers().stream()
+    return cluster.getCoordinator().getQueries().getClusterStatus().workers().stream()
         .filter(status -> status.node().equals(worker.node))
         .findAny()
         .orElseThrow()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.MessageCodec;
+import dev.braid.core.coordinator.peer.RemainingMajority;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.coordinator.ClusterStatus.WorkerState;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.host.TaskState;
@@ -32,7 +33,7 @@ class PlannedMoveTest {
     assertThat(cluster.listEpochs()).isEqualTo(expectedEpochs);
     assertThat(cluster.countTasksPerWorker()).containsExactlyInAnyOrder(0, 10, 11, 11);
     assertThat(getWorkerState(cluster, "worker-1")).isEqualTo(WorkerState.DRAINED);
-    assertThat(cluster.getCoordinator().listRecoveries(TestCluster.JOB_NAME))
+    assertThat(cluster.getCoordinator().getQueries().listRecoveries(TestCluster.JOB_NAME))
         .isNotEmpty()
         .allMatch(recovery -> recovery.cause() == Recovery.Cause.PLANNED_MOVE);
   }
@@ -237,11 +238,12 @@ class PlannedMoveTest {
 
     cluster
         .getCoordinator()
+        .getCommands()
         .cancelJob(
             TestCluster.JOB_NAME, CancelMode.CHECKPOINT, Callback.of(result -> {}, failure -> {}));
     cluster.runFor(25_000);
 
-    assertThat(cluster.getCoordinator().findJob(TestCluster.JOB_NAME).state())
+    assertThat(cluster.getCoordinator().getQueries().findJob(TestCluster.JOB_NAME).state())
         .hasToString("CANCELLING");
     assertThat(cluster.listEpochs()).containsOnly(1);
   }
@@ -495,7 +497,7 @@ class PlannedMoveTest {
   }
 
   private static WorkerState getWorkerState(TestCluster cluster, String workerId) {
-    return cluster.getCoordinator().getClusterStatus().workers().stream()
+    return cluster.getCoordinator().getQueries().getClusterStatus().workers().stream()
         .filter(worker -> worker.node().id().equals(workerId))
         .findAny()
         .orElseThrow()

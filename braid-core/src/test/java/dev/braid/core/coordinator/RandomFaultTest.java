@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.ProcessIdentity;
@@ -178,10 +179,15 @@ class RandomFaultTest {
   /** Outcomes are ignored, since any is legal under faults. */
   private static void cancelAndResumeJob(Coordinator coordinator) {
     Runnable resume =
-        () -> coordinator.submitJob(createSubmission(), Callback.of(job -> {}, failure -> {}));
-    coordinator.cancelJob(
-        TestCluster.JOB_NAME,
-        CancelMode.CHECKPOINT,
-        Callback.of(job -> resume.run(), failure -> resume.run()));
+        () ->
+            coordinator
+                .getCommands()
+                .submitJob(createSubmission(), Callback.of(job -> {}, failure -> {}));
+    coordinator
+        .getCommands()
+        .cancelJob(
+            TestCluster.JOB_NAME,
+            CancelMode.CHECKPOINT,
+            Callback.of(job -> resume.run(), failure -> resume.run()));
   }
 }

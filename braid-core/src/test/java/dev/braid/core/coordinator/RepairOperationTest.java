@@ -24,7 +24,8 @@ class RepairOperationTest {
   @ValueSource(booleans = {false, true})
   void repairOfAJobThatIsThenCancelledSucceedsOnlyIfItWasStored(boolean isStored) {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    JobTopology job = cluster.getCoordinator().findJob(TestCluster.JOB_NAME).topology();
+    JobTopology job =
+        cluster.getCoordinator().getQueries().findJob(TestCluster.JOB_NAME).topology();
     Repairs repairs = new Repairs(List.of(), Map.of(new TaskId(TaskKind.SINK, 0, 0).pack(), 1));
     RepairPlan plan =
         new RepairPlan(
@@ -34,7 +35,7 @@ class RepairOperationTest {
     assertThat(operation.evaluateState(running, new StateDraft(running))).isNull();
     if (isStored) {
       cluster.<JobTopology>runOperation(
-          (coordinator, callback) -> coordinator.repairJob(plan, callback));
+          (coordinator, callback) -> coordinator.getCommands().repairJob(plan, callback));
     }
 
     cluster.cancelJob(/* deletesState= */ false);
@@ -54,19 +55,22 @@ class RepairOperationTest {
   @ValueSource(booleans = {false, true})
   void repairDropsRequiredOffsetsWithoutASourceOnlyIfItReplacesTheInput(boolean replacesInput) {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    JobTopology job = cluster.getCoordinator().findJob(TestCluster.JOB_NAME).topology();
+    JobTopology job =
+        cluster.getCoordinator().getQueries().findJob(TestCluster.JOB_NAME).topology();
     TopicClaim claim =
         TopicClaim.INITIAL.withRequiredOffsets(Collections.nCopies(job.countSources() + 1, 1L));
     cluster.<TopicClaim>runOperation(
         (coordinator, callback) ->
-            coordinator.replaceClaim(job.id(), 0, TopicClaim.INITIAL, claim, callback));
+            coordinator
+                .getCommands()
+                .replaceClaim(job.id(), 0, TopicClaim.INITIAL, claim, callback));
     Repairs repairs = new Repairs(List.of(), Map.of(new TaskId(TaskKind.SINK, 0, 0).pack(), 1));
     String topicId = replacesInput ? "recreated" : job.input().topicId();
     RepairPlan plan =
         new RepairPlan(job, job.withRepairs(topicId, job.results(), repairs), List.of());
 
     cluster.<JobTopology>runOperation(
-        (coordinator, callback) -> coordinator.repairJob(plan, callback));
+        (coordinator, callback) -> coordinator.getCommands().repairJob(plan, callback));
 
     ClusterState state = cluster.getCoordinator().getClusterState();
     assertThat(state.findJob(job.id()).getDefinition().getClaim(0).requiredOffsets())
@@ -76,7 +80,8 @@ class RepairOperationTest {
   @Test
   void repairThatWouldTakeTheResultTopicOfAnotherJobIsRefused() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    JobTopology job = cluster.getCoordinator().findJob(TestCluster.JOB_NAME).topology();
+    JobTopology job =
+        cluster.getCoordinator().getQueries().findJob(TestCluster.JOB_NAME).topology();
     ResultTopic deleted = job.results().get(0);
     List<ResultTopic> recreated =
         List.of(new ResultTopic("recreated", deleted.startOffsets(), deleted.taskCount()));
@@ -90,7 +95,7 @@ class RepairOperationTest {
     assertThatThrownBy(
             () ->
                 cluster.<JobTopology>runOperation(
-                    (coordinator, callback) -> coordinator.repairJob(plan, callback)))
+                    (coordinator, callback) -> coordinator.getCommands().repairJob(plan, callback)))
         .isInstanceOf(OperationException.class)
         .hasMessageContaining("belongs to job other");
   }

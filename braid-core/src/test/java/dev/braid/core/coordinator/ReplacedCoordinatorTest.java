@@ -179,7 +179,7 @@ class ReplacedCoordinatorTest {
 
   private static void assertRecoveryNeedsFence(
       TestCluster cluster, List<TestCoordinator> oldCoordinators) {
-    assertThat(cluster.getCoordinator().describeTakeoverWait().orElseThrow())
+    assertThat(cluster.getCoordinator().getQueries().describeTakeoverWait().orElseThrow())
         .contains("worker-0", "braid cluster fence");
     oldCoordinators.forEach(cluster::killProcess);
     cluster.fenceReplacedCoordinators();

@@ -2,7 +2,9 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.RestoreShare;
+import dev.braid.core.coordinator.grant.RestoreBudget;
 import dev.braid.core.placement.ClusterState;
 import org.junit.jupiter.api.Test;
 

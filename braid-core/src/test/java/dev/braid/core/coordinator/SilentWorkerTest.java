@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.coordinator.liveness.GapHistogram;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -86,7 +87,8 @@ class SilentWorkerTest {
     worker.pauseProcess(pauseMillis);
     cluster.runFor(5000);
 
-    GapHistogram.Snapshot gaps = cluster.getCoordinator().collectHeartbeatStatistics().gaps();
+    GapHistogram.Snapshot gaps =
+        cluster.getCoordinator().getQueries().collectHeartbeatStatistics().gaps();
     int bucket = -Arrays.binarySearch(gaps.upperBoundSeconds(), pauseMillis / 1000.0) - 1;
     assertThat(gaps.bucketCounts()[bucket]).isOne();
     assertThat(Arrays.stream(gaps.bucketCounts()).skip(1).sum()).isOne();
@@ -98,7 +100,12 @@ class SilentWorkerTest {
   }
 
   private List<Long> listTimeoutMillis() {
-    return cluster.getCoordinator().collectHeartbeatStatistics().timeoutNanos().stream()
+    return cluster
+        .getCoordinator()
+        .getQueries()
+        .collectHeartbeatStatistics()
+        .timeoutNanos()
+        .stream()
         .map(TimeUnit.NANOSECONDS::toMillis)
         .toList();
   }

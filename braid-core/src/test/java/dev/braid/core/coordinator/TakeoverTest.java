@@ -18,7 +18,8 @@ class TakeoverTest {
   void majorityWithItsDirectoriesRecoversByItself(int coordinatorCount, int directoryCount) {
     TestCluster cluster = rebootAllMachines(coordinatorCount, directoryCount);
 
-    cluster.assertHoldsFor(10_000, () -> cluster.getCoordinator().describeTakeoverWait().isEmpty());
+    cluster.assertHoldsFor(
+        10_000, () -> cluster.getCoordinator().getQueries().describeTakeoverWait().isEmpty());
 
     assertThat(cluster.isJobRunning()).isTrue();
     assertThat(areAllAdmitted(cluster)).isTrue();
@@ -32,11 +33,11 @@ class TakeoverTest {
 
     cluster.assertHoldsFor(60_000, () -> cluster.countPublishingTasks() == 0);
 
-    assertThat(cluster.getCoordinator().describeTakeoverWait().orElseThrow())
+    assertThat(cluster.getCoordinator().getQueries().describeTakeoverWait().orElseThrow())
         .contains("coordinator-" + directoryCount, "worker-3", "braid cluster fence");
     assertThat(cluster.fenceReplacedCoordinators()).hasSize(coordinatorCount - directoryCount);
     cluster.awaitRunningJob(2000);
-    assertThat(cluster.getCoordinator().describeTakeoverWait()).isEmpty();
+    assertThat(cluster.getCoordinator().getQueries().describeTakeoverWait()).isEmpty();
     assertThat(cluster.fenceReplacedCoordinators()).isEmpty();
   }
 
@@ -121,7 +122,7 @@ class TakeoverTest {
     cluster.coordinators.subList(0, 2).forEach(cluster::killProcess);
     cluster.replaceCoordinator(1);
     cluster.runFor(20_000);
-    assertThat(cluster.getCoordinator().describeTakeoverWait().orElseThrow())
+    assertThat(cluster.getCoordinator().getQueries().describeTakeoverWait().orElseThrow())
         .contains("coordinator-1", "worker-0");
 
     assertThat(cluster.fenceReplacedCoordinators()).containsExactly("coordinator-1");

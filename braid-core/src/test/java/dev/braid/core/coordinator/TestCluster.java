@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
@@ -107,7 +108,8 @@ final class TestCluster {
   }
 
   List<String> fenceReplacedCoordinators() {
-    return runOperation(Coordinator::fenceReplacedCoordinators);
+    return runOperation(
+        (coordinator, callback) -> coordinator.getCommands().fenceReplacedCoordinators(callback));
   }
 
   TestCoordinator restartCoordinator(int index) {
@@ -144,7 +146,7 @@ final class TestCluster {
   }
 
   List<TaskStatus> listTasks() {
-    return getCoordinator().listTasks(JOB_NAME);
+    return getCoordinator().getQueries().listTasks(JOB_NAME);
   }
 
   List<Integer> listEpochs() {
@@ -156,16 +158,19 @@ final class TestCluster {
   }
 
   JobTopology submitJob(JobSubmission submission) {
-    return runOperation((coordinator, callback) -> coordinator.submitJob(submission, callback));
+    return runOperation(
+        (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback));
   }
 
   boolean cancelJob(boolean deletesState) {
     CancelMode mode = deletesState ? CancelMode.DELETE_STATE : CancelMode.CHECKPOINT;
-    return runOperation((coordinator, callback) -> coordinator.cancelJob(JOB_NAME, mode, callback));
+    return runOperation(
+        (coordinator, callback) -> coordinator.getCommands().cancelJob(JOB_NAME, mode, callback));
   }
 
   int drainWorker(String workerId) {
-    return runOperation((coordinator, callback) -> coordinator.drainWorker(workerId, callback));
+    return runOperation(
+        (coordinator, callback) -> coordinator.getCommands().drainWorker(workerId, callback));
   }
 
   /** Runs an operation at the observer until it completes, and throws its failure. */
@@ -192,7 +197,7 @@ final class TestCluster {
   }
 
   boolean isJobRunning() {
-    JobStatus job = getCoordinator().findJob(JOB_NAME);
+    JobStatus job = getCoordinator().getQueries().findJob(JOB_NAME);
     return job != null
         && job.state() == JobStatus.State.RUNNING
         && countPublishingTasks() == job.taskCount();

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;

@@ -46,7 +46,7 @@ class WorkerFailureTest {
     cluster.killProcess(cluster.workers.get(1));
     cluster.awaitRunningJob(2000);
 
-    assertThat(cluster.getCoordinator().listRecoveries(TestCluster.JOB_NAME))
+    assertThat(cluster.getCoordinator().getQueries().listRecoveries(TestCluster.JOB_NAME))
         .singleElement()
         .satisfies(
             recovery -> {
@@ -72,7 +72,7 @@ class WorkerFailureTest {
     cluster.runFor(4000);
     assertThat(victim.agent.isReady()).isTrue();
     assertThat(victim.epochs).isEmpty();
-    assertThat(cluster.getCoordinator().getClusterStatus().workers())
+    assertThat(cluster.getCoordinator().getQueries().getClusterStatus().workers())
         .extracting(ClusterStatus.WorkerStatus::session)
         .hasSize(4)
         .contains(5);

@@ -123,7 +123,7 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<Response> listJobs() {
     return access
-        .submitQuery(Coordinator::listJobs)
+        .submitQuery(coordinator -> coordinator.getQueries().listJobs())
         .thenApply(
             jobs ->
                 new JobListing(
@@ -137,7 +137,8 @@ public final class CoordinatorRoutes {
     String name = request.getSegment(Routes.JOB);
     // If the store does not answer, the status comes from memory.
     return access
-        .<Boolean>runOperation((coordinator, callback) -> coordinator.refreshJob(name, callback))
+        .<Boolean>runOperation(
+            (coordinator, callback) -> coordinator.getCommands().refreshJob(name, callback))
         .completeOnTimeout(false, REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(failure -> false)
         .thenComposeAsync(hasReadStore -> captureJob(name), access.executor())
@@ -159,7 +160,7 @@ public final class CoordinatorRoutes {
             resumeCount < 0 ? null : (int) resumeCount);
     return access
         .<Boolean>runOperation(
-            (coordinator, callback) -> coordinator.cancelJob(target, mode, callback))
+            (coordinator, callback) -> coordinator.getCommands().cancelJob(target, mode, callback))
         .thenCompose(
             hasFinalCheckpoint ->
                 access.submitQuery(
@@ -208,13 +209,13 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<ClusterReport> describeCluster() {
     return access
-        .submitQuery(Coordinator::getClusterStatus)
+        .submitQuery(coordinator -> coordinator.getQueries().getClusterStatus())
         .thenApply(ClusterReport::describeCluster);
   }
 
   private CompletableFuture<Response> getWriteReadiness() {
     return access
-        .submitQuery(Coordinator::getClusterStatus)
+        .submitQuery(coordinator -> coordinator.getQueries().getClusterStatus())
         .thenApply(
             status ->
                 status.isStoreReachable()
@@ -224,7 +225,9 @@ public final class CoordinatorRoutes {
 
   private CompletableFuture<Response> fenceCluster() {
     return access
-        .<List<String>>runOperation(Coordinator::fenceReplacedCoordinators)
+        .<List<String>>runOperation(
+            (coordinator, callback) ->
+                coordinator.getCommands().fenceReplacedCoordinators(callback))
         .thenApply(ids -> Response.ofJson(new Fence(ids)));
   }
 
@@ -233,7 +236,8 @@ public final class CoordinatorRoutes {
     boolean mayBegin = !request.getBooleanParameter("poll");
     return access
         .<Integer>runOperation(
-            (coordinator, callback) -> coordinator.drainWorker(workerId, mayBegin, callback))
+            (coordinator, callback) ->
+                coordinator.getCommands().drainWorker(workerId, mayBegin, callback))
         .thenApply(
             taskCount ->
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new Drain(workerId, taskCount)));
@@ -252,7 +256,7 @@ public final class CoordinatorRoutes {
   private CompletableFuture<JobReport> describeJob(JobSnapshot job, JobStatistics statistics) {
     return updateRejections(job.getTopology(), statistics)
         .thenCombine(
-            access.submitQuery(Coordinator::getClusterStatus),
+            access.submitQuery(coordinator -> coordinator.getQueries().getClusterStatus()),
             (entries, cluster) ->
                 JobReport.describeJob(
                     job,

@@ -76,7 +76,7 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
   private CompletableFuture<List<TaskReport>> waitForSavedHeads(
       JobTopology job, long timeoutMillis) {
     return access
-        .submitQuery(coordinator -> coordinator.listFailures(job.name()))
+        .submitQuery(coordinator -> coordinator.getQueries().listFailures(job.name()))
         .thenCompose(
             failures ->
                 timeoutMillis <= 0 || !RepairPlanner.hasUnsavedHead(failures)
@@ -225,7 +225,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
                         Labels.formatEnum(plan.getAction(failure.task()))))
             .toList();
     return access
-        .<JobTopology>runOperation((coordinator, callback) -> coordinator.repairJob(plan, callback))
+        .<JobTopology>runOperation(
+            (coordinator, callback) -> coordinator.getCommands().repairJob(plan, callback))
         .thenApply(
             repaired ->
                 Response.ofJson(HttpResponseStatus.ACCEPTED, new RepairReport(tasks, gaps)));

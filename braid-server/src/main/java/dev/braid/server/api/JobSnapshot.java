@@ -2,9 +2,9 @@ package dev.braid.server.api;
 
 import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.JobStatus;
-import dev.braid.core.coordinator.PushedStatistics;
 import dev.braid.core.coordinator.Recovery;
 import dev.braid.core.coordinator.TaskStatus;
+import dev.braid.core.coordinator.report.PushedStatistics;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.repair.RepairPlanner;
@@ -20,17 +20,17 @@ record JobSnapshot(
     Optional<String> takeoverWait,
     List<PushedStatistics> pushedStatistics) {
   static Optional<JobSnapshot> captureJob(Coordinator coordinator, String name) {
-    return Optional.ofNullable(coordinator.findJob(name))
+    return Optional.ofNullable(coordinator.getQueries().findJob(name))
         .map(
             status ->
                 new JobSnapshot(
                     status,
-                    coordinator.listTasks(name),
-                    coordinator.listRecoveries(name),
+                    coordinator.getQueries().listTasks(name),
+                    coordinator.getQueries().listRecoveries(name),
                     RepairPlanner.listResultLosses(
-                        status.topology(), coordinator.listFailures(name)),
-                    coordinator.describeTakeoverWait(),
-                    coordinator.listPushedStatistics()));
+                        status.topology(), coordinator.getQueries().listFailures(name)),
+                    coordinator.getQueries().describeTakeoverWait(),
+                    coordinator.getQueries().listPushedStatistics()));
   }
 
   JobTopology getTopology() {

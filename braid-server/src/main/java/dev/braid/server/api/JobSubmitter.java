@@ -79,7 +79,7 @@ final class JobSubmitter {
     return runOperation(
         cluster -> {
           JobUpdate update = prepareUpdate(job, parseRequest(body, job.name(), cluster), cluster);
-          return (coordinator, callback) -> coordinator.updateJob(update, callback);
+          return (coordinator, callback) -> coordinator.getCommands().updateJob(update, callback);
         });
   }
 
@@ -108,7 +108,9 @@ final class JobSubmitter {
     return access
         .submitQuery(
             coordinator ->
-                new ClusterSnapshot(coordinator.getClusterStatus(), coordinator.listJobs()))
+                new ClusterSnapshot(
+                    coordinator.getQueries().getClusterStatus(),
+                    coordinator.getQueries().listJobs()))
         .thenApplyAsync(cluster -> prepareOperation(preparation, cluster), executor)
         .thenCompose(access::runOperation)
         .whenComplete((job, failure) -> permits.release());
@@ -134,7 +136,8 @@ final class JobSubmitter {
       SubmitRequest request, ClusterSnapshot cluster) throws TopicException {
     if (request.origin() != null) {
       DerivedSubmission derived = prepareDerivedJob(request, request.origin(), cluster);
-      return (coordinator, callback) -> coordinator.submitDerivedJob(derived, callback);
+      return (coordinator, callback) ->
+          coordinator.getCommands().submitDerivedJob(derived, callback);
     }
     if (request.imports() != null) {
       OriginRequest.checkNameIsUnused(request.name(), cluster.jobs());
@@ -155,10 +158,10 @@ final class JobSubmitter {
       JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
       StoredJobChecks.checkAddresses(job, moved, topics);
       return (coordinator, callback) ->
-          coordinator.resumeJob(moved.withFile(request.file()), callback);
+          coordinator.getCommands().resumeJob(moved.withFile(request.file()), callback);
     }
     JobSubmission submission = prepareNewJob(request, cluster);
-    return (coordinator, callback) -> coordinator.submitJob(submission, callback);
+    return (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback);
   }
 
   private static void checkParallelism(SubmitRequest request, JobTopology job) {

@@ -5,7 +5,6 @@ import dev.braid.connectors.kafka.LiveRowOffsets;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
 import dev.braid.connectors.kafka.client.Futures;
-import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.coordinator.DeletionChecker;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.health.ExternalService;
@@ -209,7 +208,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
         new RepairPlan(job, job.withRepairs(job.input().topicId(), results, repairs), List.of());
     access
         .<JobTopology>runOperation(
-            (coordinator, callback) -> coordinator.rewriteResults(plan, callback))
+            (coordinator, callback) -> coordinator.getCommands().rewriteResults(plan, callback))
         .join();
     throw new CancellationException("its sinks must first write the deleted rows again");
   }
@@ -217,7 +216,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private void runRound() {
     boolean isCheckDue = ++roundCount % ROUNDS_PER_CHECK == 0;
     try {
-      List<JobStatus> jobs = access.submitQuery(Coordinator::listJobs).join();
+      List<JobStatus> jobs =
+          access.submitQuery(coordinator -> coordinator.getQueries().listJobs()).join();
       Set<String> topicIds =
           jobs.stream()
               .flatMap(job -> job.topology().results().stream())
@@ -246,7 +246,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
   private void checkJobs(Set<ExternalService> kafkaClusters) {
     boolean isCheckDue = dueKeys.remove(kafkaClusters);
     try {
-      List<JobStatus> jobs = access.submitQuery(Coordinator::listJobs).join();
+      List<JobStatus> jobs =
+          access.submitQuery(coordinator -> coordinator.getQueries().listJobs()).join();
       for (JobStatus job : jobs) {
         if (!getKafkaClusters(job).equals(kafkaClusters)) {
           continue;
@@ -310,7 +311,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
       RepairPlan plan = new RepairPlan(job, changed, List.of());
       access
           .<JobTopology>runOperation(
-              (coordinator, callback) -> coordinator.repairJob(plan, callback))
+              (coordinator, callback) -> coordinator.getCommands().repairJob(plan, callback))
           .join();
     }
   }
@@ -335,7 +336,10 @@ public final class ResultTopicMonitor implements AutoCloseable {
 
   /** Returns whether all tasks of the sink have failed, as they do if its topic is gone. */
   private boolean hasSinkFailed(JobTopology job, int sinkIndex) {
-    return access.submitQuery(coordinator -> coordinator.listFailures(job.name())).join().stream()
+    return access
+            .submitQuery(coordinator -> coordinator.getQueries().listFailures(job.name()))
+            .join()
+            .stream()
             .filter(
                 report ->
                     report.task().kind() == TaskKind.SINK && report.task().stage() == sinkIndex)

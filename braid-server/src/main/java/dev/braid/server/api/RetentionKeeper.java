@@ -145,7 +145,7 @@ final class RetentionKeeper {
     Futures.handleOutcome(
         access.<Boolean>runOperation(
             (coordinator, callback) ->
-                coordinator.replaceRetention(job.id(), stored, updated, callback)),
+                coordinator.getCommands().replaceRetention(job.id(), stored, updated, callback)),
         isStored -> {
           if (updated.configuredMillis() != stored.configuredMillis()) {
             dueTopicIds.add(stored.topicId());

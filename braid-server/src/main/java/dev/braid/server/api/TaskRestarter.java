@@ -37,7 +37,7 @@ record TaskRestarter(CoordinatorAccess access, NodeClient client) {
       return access
           .<JobTopology>runOperation(
               (coordinator, callback) ->
-                  coordinator.restartFailedTask(job.name(), status.task(), callback))
+                  coordinator.getCommands().restartFailedTask(job.name(), status.task(), callback))
           .thenApply(restarted -> accepted);
     }
     NodeInfo worker = status.worker();

@@ -223,7 +223,10 @@ public final class TopicClaimKeeper implements AutoCloseable {
    * replaced coordinators, and the previous holder was this cluster.
    */
   private boolean areSinkTasksRunning(JobTopology job, int sinkIndex) {
-    return access.submitQuery(coordinator -> coordinator.listTasks(job.name())).join().stream()
+    return access
+            .submitQuery(coordinator -> coordinator.getQueries().listTasks(job.name()))
+            .join()
+            .stream()
             .filter(
                 status ->
                     status.task().kind() == TaskKind.SINK
@@ -241,7 +244,10 @@ public final class TopicClaimKeeper implements AutoCloseable {
     }
     String jobName = job.getTopology().name();
     boolean hasCaughtUp =
-        access.submitQuery(coordinator -> coordinator.listTasks(jobName)).join().stream()
+        access
+            .submitQuery(coordinator -> coordinator.getQueries().listTasks(jobName))
+            .join()
+            .stream()
             .allMatch(task -> task.state() == TaskState.RUNNING);
     if (hasCaughtUp) {
       storeClaim(stored, stored.claim().withRequiredOffsets(List.of()));
@@ -253,8 +259,14 @@ public final class TopicClaimKeeper implements AutoCloseable {
         access
             .<TopicClaim>runOperation(
                 (coordinator, callback) ->
-                    coordinator.replaceClaim(
-                        stored.jobId(), stored.sinkIndex(), stored.claim(), replacement, callback))
+                    coordinator
+                        .getCommands()
+                        .replaceClaim(
+                            stored.jobId(),
+                            stored.sinkIndex(),
+                            stored.claim(),
+                            replacement,
+                            callback))
             .join();
     LOG.info(
         "Claim {} is {} in generation {}",

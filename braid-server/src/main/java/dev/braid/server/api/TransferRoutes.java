@@ -7,7 +7,6 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.InputRetention;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.connectors.kafka.TopicException;
-import dev.braid.core.coordinator.Coordinator;
 import dev.braid.core.job.JobFile;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
@@ -209,7 +208,9 @@ public final class TransferRoutes {
                 known.isPresent() && !needsCurrentState
                     ? CompletableFuture.completedFuture(known)
                     : access
-                        .<Boolean>runOperation(Coordinator::refreshState)
+                        .<Boolean>runOperation(
+                            (coordinator, callback) ->
+                                coordinator.getCommands().refreshState(callback))
                         .thenCompose(hasReadStore -> lookup.get()))
         .thenApplyAsync(
             job ->

@@ -1,7 +1,7 @@
 package dev.braid.server.metrics;
 
-import dev.braid.core.coordinator.GapHistogram;
-import dev.braid.core.coordinator.HeartbeatStatistics;
+import dev.braid.core.coordinator.liveness.GapHistogram;
+import dev.braid.core.coordinator.liveness.HeartbeatStatistics;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

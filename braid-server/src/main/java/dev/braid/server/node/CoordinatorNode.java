@@ -2,10 +2,10 @@ package dev.braid.server.node;
 
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.Coordinator;
-import dev.braid.core.coordinator.CoordinatorSettings;
-import dev.braid.core.coordinator.RemainingMajority;
+import dev.braid.core.coordinator.peer.RemainingMajority;
 import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.ProcessIdentity;
@@ -120,11 +120,15 @@ public final class CoordinatorNode {
     transport.acceptConnections(runtime.nodeAcceptor);
     runtime.metrics.addSource(
         () ->
-            loop.submitQuery(() -> new HeartbeatMetrics(coordinator.collectHeartbeatStatistics())));
+            loop.submitQuery(
+                () -> new HeartbeatMetrics(coordinator.getQueries().collectHeartbeatStatistics())));
     runtime.metrics.addSource(
         () ->
             loop.submitQuery(
-                () -> new ClusterMetrics(coordinator.getClusterStatus(), coordinator.listJobs())));
+                () ->
+                    new ClusterMetrics(
+                        coordinator.getQueries().getClusterStatus(),
+                        coordinator.getQueries().listJobs())));
     Router router = new Router();
     runtime.addResource(
         new TopicClaimKeeper(runtime.info.id(), access, () -> clusterState, runtime.topics));
@@ -133,7 +137,7 @@ public final class CoordinatorNode {
     DeliveryTracker deliveries = new DeliveryTracker(resultTopics::findRowLoss);
     runtime.metrics.addSource(
         () ->
-            loop.submitQuery(coordinator::listJobs)
+            loop.submitQuery(coordinator.getQueries()::listJobs)
                 .thenApply(jobs -> samples -> deliveries.addSamples(jobs, samples)));
     Executor submissions = runtime.startPool("submission", SUBMISSION_THREAD_COUNT);
     new CoordinatorRoutes(

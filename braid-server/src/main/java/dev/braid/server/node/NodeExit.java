@@ -1,7 +1,7 @@
 package dev.braid.server.node;
 
 import dev.braid.core.control.StopOutcome;
-import dev.braid.core.coordinator.RemainingMajority;
+import dev.braid.core.coordinator.peer.RemainingMajority;
 import dev.braid.core.worker.ExitProgress;
 import java.time.Duration;
 import java.util.Optional;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.control.StopOutcome;
-import dev.braid.core.coordinator.CoordinatorSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

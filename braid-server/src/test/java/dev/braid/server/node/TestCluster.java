@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import dev.braid.connectors.kafka.KafkaSettings;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.localkafka.LocalKafka;
 import dev.braid.localkafka.PortRanges;
 import dev.braid.server.security.SecuritySettings;

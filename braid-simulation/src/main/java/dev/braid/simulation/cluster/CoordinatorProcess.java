@@ -58,7 +58,7 @@ public final class CoordinatorProcess {
 
   /** Returns the state in which this coordinator shows the job to operators, or null. */
   public JobStatus.@Nullable State findJobState(String jobName) {
-    JobStatus job = coordinator.findJob(jobName);
+    JobStatus job = coordinator.getQueries().findJob(jobName);
     return job == null ? null : job.state();
   }
 

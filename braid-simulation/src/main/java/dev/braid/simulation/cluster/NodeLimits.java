@@ -3,7 +3,7 @@ package dev.braid.simulation.cluster;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
 import dev.braid.core.control.ControlSettings;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.store.StoreSettings;
 

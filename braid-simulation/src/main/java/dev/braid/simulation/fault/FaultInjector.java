@@ -72,11 +72,12 @@ public final class FaultInjector {
     checkers.getScope().addDrainedMachine(machine);
     coordinator.callCoordinator(
         node ->
-            node.drainWorker(
-                machine,
-                Callback.of(
-                    taskCount -> context.coverage().countPath("drain accepted"),
-                    failure -> context.coverage().countPath("drain refused"))));
+            node.getCommands()
+                .drainWorker(
+                    machine,
+                    Callback.of(
+                        taskCount -> context.coverage().countPath("drain accepted"),
+                        failure -> context.coverage().countPath("drain refused"))));
   }
 
   public void pauseNode(String machine, long durationNanos) {

@@ -32,17 +32,19 @@ final class JobResumption {
     String name = simulation.getTopology().name();
     callAnyCoordinator(
         coordinator ->
-            coordinator.cancelJob(
-                name,
-                CancelMode.CHECKPOINT,
-                recordOutcome(
-                    "cancel",
-                    hasFinalCheckpoint -> {
-                      JobState job = coordinator.getClusterState().findJob(name);
-                      if (hasFinalCheckpoint && job != null) {
-                        simulation.getMonitor().deletePublishedInput(job);
-                      }
-                    })));
+            coordinator
+                .getCommands()
+                .cancelJob(
+                    name,
+                    CancelMode.CHECKPOINT,
+                    recordOutcome(
+                        "cancel",
+                        hasFinalCheckpoint -> {
+                          JobState job = coordinator.getClusterState().findJob(name);
+                          if (hasFinalCheckpoint && job != null) {
+                            simulation.getMonitor().deletePublishedInput(job);
+                          }
+                        })));
     if (!isSubmitting) {
       isSubmitting = true;
       scheduleSubmission();
@@ -66,9 +68,11 @@ final class JobResumption {
         coordinator -> {
           JobState job = coordinator.getClusterState().findJob(simulation.getTopology().name());
           if (job != null && !job.isReadingInput()) {
-            coordinator.submitJob(
-                simulation.createSubmission(job.getTopology().plan()),
-                recordOutcome("resume", topology -> {}));
+            coordinator
+                .getCommands()
+                .submitJob(
+                    simulation.createSubmission(job.getTopology().plan()),
+                    recordOutcome("resume", topology -> {}));
           }
         });
     scheduleSubmission();

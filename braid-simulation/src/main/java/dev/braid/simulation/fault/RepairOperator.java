@@ -45,8 +45,8 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
 
   private void repairJob(Coordinator coordinator) {
     String name = simulation.getTopology().name();
-    JobStatus status = coordinator.findJob(name);
-    List<TaskReport> failures = coordinator.listFailures(name);
+    JobStatus status = coordinator.getQueries().findJob(name);
+    List<TaskReport> failures = coordinator.getQueries().listFailures(name);
     if (status == null || failures.isEmpty()) {
       simulation.getCheckers().getTaskFailure().resetRefusalCount();
       return;
@@ -75,11 +75,13 @@ public record RepairOperator(Simulation simulation, SeededRandom random, boolean
     }
     simulation.getCheckers().getTaskFailure().resetRefusalCount();
     plan.listNewGaps().forEach(gap -> acceptGap(plan.repairedJob(), gap));
-    coordinator.repairJob(
-        plan,
-        Callback.of(
-            repaired -> countRepairs(plan),
-            failure -> recordEvent("repair failed: " + failure.getMessage())));
+    coordinator
+        .getCommands()
+        .repairJob(
+            plan,
+            Callback.of(
+                repaired -> countRepairs(plan),
+                failure -> recordEvent("repair failed: " + failure.getMessage())));
   }
 
   private void countRepairs(RepairPlan plan) {

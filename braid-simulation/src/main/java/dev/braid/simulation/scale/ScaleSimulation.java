@@ -5,7 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.control.ControlSettings;
-import dev.braid.core.coordinator.CoordinatorSettings;
+import dev.braid.core.control.CoordinatorSettings;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -117,7 +117,10 @@ final class ScaleSimulation {
             failure -> {
               throw new Violation(ScaleSimulation.class, "cannot submit the job: " + failure);
             });
-    cluster.listCoordinators().get(0).callCoordinator(node -> node.submitJob(submission, callback));
+    cluster
+        .listCoordinators()
+        .get(0)
+        .callCoordinator(node -> node.getCommands().submitJob(submission, callback));
     runPhase("job start", Set.of(), this::runUntilAllTasksRun);
   }
 

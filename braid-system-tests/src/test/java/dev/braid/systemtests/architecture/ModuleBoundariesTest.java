@@ -1,11 +1,13 @@
 package dev.braid.systemtests.architecture;
 
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import dev.braid.server.http.Route;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,18 @@ class ModuleBoundariesTest {
         .mayOnlyAccessLayers("base")
         .whereLayer("server")
         .mayOnlyAccessLayers("base", "state", "core", "sql", "connectors")
+        .check(ProductClasses.ALL);
+  }
+
+  @Test
+  void packagesOfTheCoordinatorHaveNoCycle() {
+    slices()
+        .matching("dev.braid.core.(**)")
+        .that(
+            describe(
+                "are the coordinator's", slice -> slice.getNamePart(1).startsWith("coordinator")))
+        .should()
+        .beFreeOfCycles()
         .check(ProductClasses.ALL);
   }
 
