@@ -1,5 +1,6 @@
 package dev.braid.benchmarks;
 
+import dev.braid.benchmarks.burst.BurstCommand;
 import dev.braid.benchmarks.combining.CombiningCommand;
 import dev.braid.benchmarks.engine.EngineOptions.Goal;
 import dev.braid.benchmarks.freshness.FreshnessOptions;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     subcommands = {
       ReadsCommand.class,
+      BurstCommand.class,
       PlotCommand.class,
       CombiningCommand.class,
       RecoveryCommand.class,
