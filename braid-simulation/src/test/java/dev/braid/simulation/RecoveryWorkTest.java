@@ -63,6 +63,29 @@ class RecoveryWorkTest {
     job.assertConverges();
   }
 
+  @Test
+  void onlyOwnersInTheRackOfAHotSourceCheckpointToShortenItsBackfill() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.rackCount = 8;
+              options.aggregateCount = 160;
+              options.replayBudget = 50;
+              options.checkpointIntervalNanos = 24 * SECOND;
+            });
+    String sourceMachine = job.getMachine(ScriptedJob.SOURCE);
+    // That exceeds the backfill's budget of 500, and stays below the 800 of a round of all owners.
+    job.produceColdEvents(0, 600);
+    job.simulation.runFor(12 * SECOND);
+
+    for (int index = 0; index < 160; index++) {
+      TaskId owner = new TaskId(TaskKind.AGGREGATE, 0, index);
+      assertThat(job.getMetric(owner, TaskMetric.CHECKPOINTS))
+          .isEqualTo(job.getMachine(owner).equals(sourceMachine) ? 1 : 0);
+    }
+    job.assertConverges();
+  }
+
   private static TaskId getOtherOwner(ScriptedJob job) {
     return new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
   }

@@ -75,6 +75,7 @@ final class ScriptedJob {
     int backfillRecords = TaskSettings.DEFAULT.backfillRecords();
     int aggregateCount = 2;
     int sinkTaskCount = 2;
+    int rackCount = 2;
     int resultPartitionCount = 2;
     int maxFrameBytes = TaskSettings.DEFAULT.maxFrameBytes();
     int spillRowCount = TaskSettings.DEFAULT.spillRowCount();
@@ -501,7 +502,7 @@ final class ScriptedJob {
             options.resultPartitionCount,
             options.sinkTaskCount);
     return new Scenario(
-        new ClusterShape(8, 1, 2, 3, options.maxClockDrift),
+        new ClusterShape(8, 1, options.rackCount, 3, options.maxClockDrift),
         job,
         limits,
         options.storeLatencyNanos,

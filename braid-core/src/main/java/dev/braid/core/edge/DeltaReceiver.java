@@ -24,7 +24,6 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.StoredCursors;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.task.CheckpointBudget;
 import dev.braid.core.task.Checkpointer.Urgency;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.SendIntervals;
@@ -47,9 +46,6 @@ import org.jspecify.annotations.Nullable;
  * grants credit (R4), and holds the sources' part of the barrier (R7).
  */
 public final class DeltaReceiver implements Subscriptions.Receiver {
-  /** While every source has a backlog, a longer replay delays nothing that is fresh. */
-  private static final int BACKLOG_REPLAY_FACTOR = 20;
-
   /** The credit shrinks with the task's share of the worker's memory, down to this. */
   private static final int MIN_CREDIT_BYTES = 32 << 10;
 
@@ -64,6 +60,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final EntryApplier deltaApplier;
   private final Subscriptions subscriptions;
   private final Cursors cursors;
+  private final ReplayVolume replayVolume;
   private final BackupCursors backupCursors;
   private final String viewName;
 
@@ -133,8 +130,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private boolean isRestoreVerified;
 
   private long deltaCount;
-  private long capturedDeltaCount;
-  private long capturedNanos;
   private boolean isStopping;
 
   /** Whether the last checkpoint's acknowledgement was left to the periodic status. */
@@ -145,7 +140,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       TaskContext context, TaskStore store, StoredCursors stored, EntryApplier deltaApplier) {
     this.context = context;
     this.store = store;
-    this.capturedNanos = context.getNanos();
     this.isRestoreVerified = store.isRestoreVerified();
     this.frameMemory = context.openMemoryAccount(MemoryArea.DEFERRED_FRAMES);
     this.deferredFrames = new DeferredFrames(this::applyFrame, store::isFull, frameMemory);
@@ -163,6 +157,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
                 context.getSettings().statusIntervalNanos() / 2,
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(stored);
+    this.replayVolume = new ReplayVolume(context, cursors);
     this.fallbackCompleteThroughMillis = stored.completeThroughMillis();
     this.backupCursors = new BackupCursors(context, store.getBackup(), cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
@@ -421,15 +416,14 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     if (hasUnsavedHaltedPartition()) {
       return Urgency.BY_VOLUME;
     }
-    if (isOverReplayBudget()) {
+    if (replayVolume.isOverBudget(backlogPartitions.nextClearBit(0) == cursors.size())) {
       return Urgency.BY_REPLAY;
     }
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
   public StoredCursors captureCursors() {
-    capturedDeltaCount = deltaCount;
-    capturedNanos = context.getNanos();
+    replayVolume.recordCapture();
     return cursors.captureState(computeLastKnownMillis());
   }
 
@@ -476,18 +470,6 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         hasRecoveredAfterLeaderChange() && !hasPassedVersionCheck,
         isRecovering(partition) && isRestoring,
         slotPositions.get(partition));
-  }
-
-  /** Offsets matter only if their source is lost too, and advance for all receivers alike. */
-  private boolean isOverReplayBudget() {
-    CheckpointBudget budget = context.getCheckpointBudget();
-    long maxVolume =
-        backlogPartitions.nextClearBit(0) == cursors.size()
-            ? BACKLOG_REPLAY_FACTOR * context.getSettings().replayBudget()
-            : budget.getReplayBudget();
-    return deltaCount - capturedDeltaCount > maxVolume
-        || (cursors.getLargestAdvance() > maxVolume
-            && budget.permitsRound(cursors.getTotalAdvance(), context.getNanos() - capturedNanos));
   }
 
   /** Only the trimming of output buffers waits for it, except in a stop or before a skip. */
@@ -558,7 +540,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         return;
       }
       consumedBytes[partition] += frame.deltas().getRemaining();
-      deltaCount += deltaApplier.applyEntries(partition, frame.deltas());
+      int frameDeltaCount = deltaApplier.applyEntries(partition, frame.deltas());
+      deltaCount += frameDeltaCount;
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
       if (!slotPositions.isEmpty()) {
         slotPositions.computeIfPresent(
@@ -568,6 +551,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       if (!isNotice) {
         appliedPositions.recordPosition(partition, frame.toOffset(), frame.leaderEpoch());
       }
+      replayVolume.recordFrame(group, partition, frameDeltaCount);
     }
     long previousMillis = completeThroughMillis[partition];
     recordProgress(partition, progress);

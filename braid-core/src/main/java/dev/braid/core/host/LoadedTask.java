@@ -39,6 +39,9 @@ final class LoadedTask {
   /** A source's state is small, and its partition waits while a restored source reads again. */
   private static final int SOURCE_BACKUPS_PER_INTERVAL = 10;
 
+  /** A backup takes at least three writes, and those of a job must fit one S3 prefix. */
+  private static final long NANOS_PER_FIRST_BACKUP = 10_000_000;
+
   private final HostEnvironment environment;
   private final TaskContext context;
   private final JobTopology loadedTopology;
@@ -324,6 +327,7 @@ final class LoadedTask {
         new BackupSpecification(
             topology.getBackupPrefix(id),
             id.kind() == TaskKind.SOURCE ? SOURCE_BACKUPS_PER_INTERVAL : 1,
+            id.kind() == TaskKind.SOURCE ? 0 : NANOS_PER_FIRST_BACKUP * topology.countTasks(),
             fallback,
             metadata -> BackupMetadata.summarizeMetadata(metadata, topology, id)));
   }

@@ -18,6 +18,16 @@ public interface JobPlacement {
   /** Returns where the task's current epoch runs, or null while it has no worker. */
   @Nullable Endpoint getEndpoint(TaskId task);
 
+  /** Returns the rack of the task's worker, or null while it has no worker. */
+  default @Nullable String getRack(TaskId task) {
+    return null;
+  }
+
+  /** Returns the number of workers in {@code rack}. It takes time in proportion to all workers. */
+  default int countWorkers(String rack) {
+    return countWorkers();
+  }
+
   /** Returns a number that rises with each new epoch of a sink task of {@code view}. */
   default long sumSinkEpochs(int view) {
     JobTopology topology = getTopology();

@@ -64,6 +64,17 @@ public final class JobState implements JobPlacement {
     return sessions.size();
   }
 
+  @Override
+  public int countWorkers(String rack) {
+    return (int) sessions.values().stream().filter(each -> each.getNode().rack().equals(rack)).count();
+  }
+
+  @Override
+  public @Nullable String getRack(TaskId task) {
+    WorkerSession session = sessions.get(tasks.getSession(task));
+    return session == null ? null : session.getNode().rack();
+  }
+
   public int getId() {
     return getTopology().id();
   }

@@ -21,6 +21,12 @@ public final class CheckpointBudget {
 
   private static final int MAX_REPLAY_BUDGET_DIVISOR = 4;
 
+  /** A backfill reads a million records in about half a second. */
+  private static final int REPLAY_BUDGETS_PER_BACKFILL = 10;
+
+  /** The checkpoints that shorten backfills are at most half as many as those by age. */
+  private static final int AGE_CHECKPOINTS_PER_RACK_CHECKPOINT = 2;
+
   private final TaskSettings settings;
   private final int aggregateCount;
   private final int receiverCount;
@@ -50,6 +56,21 @@ public final class CheckpointBudget {
   public boolean permitsRound(long offsetCount, long elapsedNanos) {
     return offsetCount / aggregateCount >= settings.replayBudget() / EVENT_SHARES_PER_REPLAY_BUDGET
         && elapsedNanos >= computeRoundNanos(MAX_CHECKPOINTS_PER_INTERVAL);
+  }
+
+  /** Returns the offsets that a source should read again if it is lost together with a receiver. */
+  public long getBackfillBudget() {
+    return REPLAY_BUDGETS_PER_BACKFILL * settings.replayBudget();
+  }
+
+  /**
+   * Returns whether the job can afford that the receivers in a source's rack checkpoint after {@code
+   * elapsedNanos}. The rack has {@code workerShare} of the workers, and the source's partition {@code
+   * offsetShare} of the input and so of the budget.
+   */
+  public boolean permitsRackRound(double workerShare, double offsetShare, long elapsedNanos) {
+    return offsetShare * (double) elapsedNanos
+        >= AGE_CHECKPOINTS_PER_RACK_CHECKPOINT * workerShare * (double) getIntervalNanos();
   }
 
   /** Returns the period of the checkpoints by age. */

@@ -33,6 +33,16 @@ class CheckpointScheduleTest {
   }
 
   @Test
+  void rackOfAHotSourceGetsThePartitionsShareOfTheBudget() {
+    CheckpointBudget budget = createBudget(19_500);
+
+    assertThat(budget.permitsRackRound(15.0 / 2000, 0.25, 4 * SECOND)).isTrue();
+    assertThat(budget.permitsRackRound(15.0 / 2000, 0.25, 3 * SECOND)).isFalse();
+    assertThat(budget.permitsRackRound(15.0 / 2000, 0.005, 60 * SECOND)).isFalse();
+    assertThat(budget.permitsRackRound(1.0 / 3, 0.25, 60 * SECOND)).isFalse();
+  }
+
+  @Test
   void largestJobStaysWithinItsBudgetInEverySecond() {
     IntSummaryStatistics rates =
         countCheckpoints(19_500, Urgency.BY_AGE, capturedNanos -> capturedNanos);

@@ -26,6 +26,8 @@ import dev.braid.state.store.StoreSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -125,7 +127,21 @@ final class ScaleSimulation {
   }
 
   void runSteadyPhase(String name, long durationNanos) {
-    runPhase(name, Set.of(), () -> context.scheduler().runFor(durationNanos));
+    LongSummaryStatistics writeCounts = new LongSummaryStatistics();
+    runPhase(
+        name,
+        Set.of(),
+        () -> {
+          for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += SECOND) {
+            context.scheduler().runFor(SECOND);
+            writeCounts.accept(meter.pollStoreWriteCount());
+          }
+        });
+    output.printf(
+        Locale.ROOT,
+        "  store writes a second: mean %.1f, max %d%n",
+        writeCounts.getAverage(),
+        Math.max(0, writeCounts.getMax()));
   }
 
   void startLoad() {

@@ -24,6 +24,8 @@ import java.util.function.ToLongFunction;
 
 /** Counts each node's steps, packets, bytes, peers and store requests within a window of time. */
 final class TrafficMeter {
+  private static final Set<String> STORE_READS = Set.of("get", "getRange", "list");
+
   private static final class NodeCounters {
     final int index;
     final BitSet peers = new BitSet();
@@ -45,6 +47,7 @@ final class TrafficMeter {
   private final Map<MessageType, long[]> messageCounts = new EnumMap<>(MessageType.class);
   private long startNanos;
   private int firstStoreRequest;
+  private int firstUnpolledStoreRequest;
 
   /** Starts to count. The cluster's nodes must have been started. */
   TrafficMeter(SimulatedCluster cluster) {
@@ -56,12 +59,23 @@ final class TrafficMeter {
   void startWindow() {
     startNanos = getNanos();
     firstStoreRequest = listStoreRequests().size();
+    firstUnpolledStoreRequest = firstStoreRequest;
     messageCounts.clear();
     nodes.clear();
     cluster
         .listProcesses()
         .forEach(
             process -> nodes.put(process, new NodeCounters(nodes.size(), countSteps(process))));
+  }
+
+  /** Returns the store's writes and deletions since the last call, or the window's start. */
+  long pollStoreWriteCount() {
+    List<RemoteService.Request> requests = listStoreRequests();
+    int fromIndex = firstUnpolledStoreRequest;
+    firstUnpolledStoreRequest = requests.size();
+    return requests.subList(fromIndex, requests.size()).stream()
+        .filter(request -> !STORE_READS.contains(request.operation()))
+        .count();
   }
 
   /** Prints the window's totals, and the mean rates of each kind of node. */

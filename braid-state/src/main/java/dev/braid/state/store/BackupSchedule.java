@@ -28,7 +28,11 @@ final class BackupSchedule {
     if (refreshCount > 0) {
       dueNanos = computeDueNanos(intervalNanos);
       if (manifest.checkpoint() == null) {
-        firstDueNanos = computeDueNanos(Math.max(1, intervalNanos / FIRST_INTERVAL_DIVISOR));
+        long spreadNanos =
+            Math.max(
+                intervalNanos / FIRST_INTERVAL_DIVISOR,
+                Math.min(intervalNanos, context.specification.backup().firstSpreadNanos()));
+        firstDueNanos = computeDueNanos(Math.max(1, spreadNanos));
       }
     }
   }
