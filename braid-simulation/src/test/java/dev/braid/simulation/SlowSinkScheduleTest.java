@@ -41,6 +41,30 @@ class SlowSinkScheduleTest {
   }
 
   @Test
+  void sinkTaskOfALargeJobCommitsOnceInEachInterval() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.sinkTaskCount = 21;
+              options.resultPartitionCount = 21;
+              options.aggregateCount = 168;
+              options.checkpointIntervalNanos = 60 * SECOND;
+            });
+    long initialCount = job.getMetric(job.sink, TaskMetric.TRANSACTIONS);
+    int intervalMillis = job.simulation.getPlan().sinks().get(0).commitIntervalMillis();
+
+    // Each key changes every 250 ms, so most frames do not follow a confirmation.
+    for (int round = 0; round < 400; round++) {
+      job.produceColdEvents(0, 4);
+      job.simulation.runFor(5 * MILLISECOND);
+    }
+
+    assertThat(job.getMetric(job.sink, TaskMetric.TRANSACTIONS) - initialCount)
+        .isBetween(1000L / intervalMillis, 2000L / intervalMillis);
+    job.assertConverges();
+  }
+
+  @Test
   void committedRowIsNotRepeatedIfItsOwnerCheckpointsBeforeTheConfirmation() {
     ScriptedJob job = createJob(10_000);
     writeNextRow(job);

@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * its states.
  *
  * <p>It confirms the frames of a transaction one commit interval after its commit. Owners answer a
- * confirmation with their next frame, so their frames arrive together and share a transaction.
+ * confirmation with their next frame, so their frames arrive together and share a transaction ({@link CommitSchedule}).
  */
 public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
@@ -63,8 +63,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   /** A small share of the memory area does not lower the split size below this. */
   private static final int MIN_SPLIT_BYTES = 8 << 10;
 
-  /** The longest wait for other owners' frames if a frame's confirmation is immediate. */
-  private static final long MAX_IMMEDIATE_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A transaction that exceeds the task's share takes at most this part of the memory area. */
+  private static final int MAX_BORROWED_AREA_DIVISOR = 4;
 
   private record CommittedFrame(SinkFrame frame, long confirmationNanos) {}
 
@@ -80,6 +80,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   private final PoolAccount memory;
   private final long[] unconfirmedFrameBytes;
   private final long commitIntervalNanos;
+  private final CommitSchedule schedule;
   private final List<SinkFrame> readyFrames = new ArrayList<>();
   private final Queue<CommittedFrame> committedFrames = new ArrayDeque<>();
 
@@ -107,7 +108,6 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   private boolean isStopping;
   private long leaderCheckNanos;
   private long initializeNanos;
-  private long lingerEndNanos;
 
   private long writtenRowCount;
   private long transactionCount;
@@ -118,6 +118,9 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     SinkPlan plan = topology.plan().sinks().get(context.getId().stage());
     this.context = context;
     this.commitIntervalNanos = TimeUnit.MILLISECONDS.toNanos(plan.commitIntervalMillis());
+    this.schedule =
+        new CommitSchedule(
+            commitIntervalNanos, topology.results().stream().mapToInt(ResultTopic::taskCount).sum());
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     VersionHasher hasher = new VersionHasher(context.getServices().random().nextLong());
     this.encoder = new ResultEncoder(topology, context.getId(), hasher);
@@ -404,13 +407,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   }
 
   private void addReadyFrame(SinkFrame frame) {
-    if (readyFrames.isEmpty()) {
-      lingerEndNanos = context.getNanos() + commitIntervalNanos / 10;
-    }
-    if (isConfirmedImmediately(frame)) {
-      lingerEndNanos = Math.min(lingerEndNanos, context.getNanos() + MAX_IMMEDIATE_LINGER_NANOS);
-    }
     frame.frame().inputPositions().forEach(inputPositions::addPosition);
+    schedule.recordFrame(context.getNanos(), readyFrames.isEmpty(), isConfirmedImmediately(frame));
     readyFrames.add(frame);
   }
 
@@ -420,13 +418,16 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       return Clock.NEVER;
     }
     boolean mayGetMoreFrames = readyFrames.size() + committedFrames.size() < owners.getEdgeCount();
-    if (mayGetMoreFrames && nowNanos < lingerEndNanos && !isStopping) {
-      return lingerEndNanos;
+    long startNanos = schedule.getStartNanos(mayGetMoreFrames);
+    if (nowNanos < startNanos && !isStopping) {
+      return startNanos;
     }
+    schedule.recordTransactionStart(nowNanos);
     List<SinkFrame> frames = List.copyOf(readyFrames);
     long frameBytes = context.getSettings().maxFrameBytes();
     long previousBytes = memory.getUsedBytes();
-    long maxBytes = reserveTransactionBytes(memory, frameBytes);
+    long readyBytes = frames.stream().mapToLong(ready -> ready.frame().rows().getRemaining()).sum();
+    long maxBytes = reserveTransactionBytes(memory, frameBytes, readyBytes);
     reservedBytes = memory.getUsedBytes() - previousBytes;
     long maxBytesPerFrame =
         maxBytes < frameBytes
@@ -448,6 +449,10 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
                   readyFrames
                       .subList(0, transaction.frameCount())
                       .removeIf(ready -> !ready.hasUnencodedRows());
+                  if (transaction.frameCount() < frames.size()
+                      || openFrames.stream().anyMatch(SinkFrame::hasUnencodedRows)) {
+                    schedule.recordFullTransaction();
+                  }
                 }));
     return Clock.NEVER;
   }
@@ -462,11 +467,20 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   }
 
   /**
-   * Returns the size at which the transaction ends. All sink tasks may encode at once, so a size
+   * Returns the size at which a transaction ends that has {@code readyBytes} of frames. All sink tasks may encode at once, so a size
    * above the task's share needs a reservation. Without one the task still does not wait, because a
    * stalled sink may hold the memory (P3).
    */
-  static long reserveTransactionBytes(PoolAccount memory, long frameBytes) {
+  static long reserveTransactionBytes(PoolAccount memory, long frameBytes, long readyBytes) {
+    long borrowedBytes =
+        Math.min(
+            Math.min(ORDINARY_EXPANSION_FACTOR * readyBytes, TRANSACTION_SIZE_FACTOR * frameBytes),
+            memory.getPool().getLimitBytes() / MAX_BORROWED_AREA_DIVISOR);
+    for (; borrowedBytes > Math.max(frameBytes, memory.getShareBytes()); borrowedBytes /= 2) {
+      if (memory.tryReserve(2 * (borrowedBytes + frameBytes))) {
+        return borrowedBytes;
+      }
+    }
     // The last frame can double the size, and a batch counts twice.
     if (memory.getShareBytes() < frameBytes && !memory.tryReserve(4 * frameBytes)) {
       return Math.min(frameBytes, Math.max(MIN_SPLIT_BYTES, memory.getShareBytes() / 2));
@@ -508,6 +522,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
                   scheduleConfirmation(open);
                 }
               }
+              schedule.recordCommit(context.getNanos());
               transitionTo(SinkState.IDLE);
             }));
   }
@@ -546,6 +561,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
         return committedFrames.element().confirmationNanos();
       }
       confirmFrame(committedFrames.remove().frame());
+      schedule.recordConfirmation(nowNanos);
     }
     return Clock.NEVER;
   }

@@ -36,10 +36,25 @@ class FrameSplitSizeTest {
 
     long[] sizes =
         accounts.stream()
-            .mapToLong(account -> SinkTask.reserveTransactionBytes(account, FRAME_BYTES))
+            .mapToLong(account -> SinkTask.reserveTransactionBytes(account, FRAME_BYTES, 0))
             .toArray();
 
     assertThat(sizes).startsWith(FRAME_BYTES).doesNotContain(0);
+    assertThat(LongStream.of(sizes).sum()).isLessThanOrEqualTo(AREA_BYTES);
+  }
+
+  @Test
+  void busyTasksBorrowFreeMemoryUntilTheAreaIsFull() {
+    MemoryPool pool = new MemoryPool(AREA_BYTES);
+    List<PoolAccount> accounts = Stream.generate(() -> pool.openAccount(1)).limit(1000).toList();
+
+    long[] sizes =
+        accounts.stream()
+            .mapToLong(account -> SinkTask.reserveTransactionBytes(account, FRAME_BYTES, 4 << 20))
+            .toArray();
+
+    assertThat(sizes).startsWith(AREA_BYTES / 4).doesNotContain(0);
+    assertThat(pool.getUsedBytes()).isLessThanOrEqualTo(AREA_BYTES);
     assertThat(LongStream.of(sizes).sum()).isLessThanOrEqualTo(AREA_BYTES);
   }
 
