@@ -42,6 +42,8 @@
     <!-- Test classes run in parallel, in one JVM for every four cores. -->
     <forkCount>0.25C</forkCount>
     <kafka.version>4.4.0</kafka.version>
+    <!-- The version that kafka-clients depends on. -->
+    <lz4.version>1.11.2</lz4.version>
     <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- NullAway checks main sources only; the other Error Prone checks cover tests too. -->
@@ -184,6 +186,11 @@
         <groupId>org.apache.httpcomponents.core5</groupId>
         <artifactId>httpcore5</artifactId>
         <version>5.4.3</version>
+      </dependency>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>${lz4.version}</version>
       </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>

@@ -168,7 +168,7 @@ final class AdminSession implements TransactionalIds {
 
   /**
    * Creates the topic with at least the broker's default replication and at least {@code minimum},
-   * as far as the cluster has brokers for it.
+   * as far as the cluster has brokers for it. It gets LZ4 unless the broker prescribes a compression.
    */
   TopicDescription createTopic(
       int partitionCount, Replication minimum, Map<String, String> settings) throws TopicException {
@@ -183,8 +183,12 @@ final class AdminSession implements TransactionalIds {
       Replication replication =
           Replication.ofTopic(waitForResult(defaults.replicationFactor(topicName)), config);
       Map<String, String> allSettings = new HashMap<>(settings);
-      if (TopicSettings.parseSettings(name -> config.get(name).value()).permitsUncleanElection()) {
+      TopicSettings inherited = TopicSettings.parseSettings(name -> config.get(name).value());
+      if (inherited.permitsUncleanElection()) {
         allSettings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
+      }
+      if (inherited.compressionType().equals("producer")) {
+        allSettings.put(TopicConfig.COMPRESSION_TYPE_CONFIG, TopicSettings.LZ4);
       }
       createReplicatedTopic(partitionCount, replication.raiseTo(minimum), allSettings);
     } catch (TopicException failure) {

@@ -19,6 +19,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one partition's share of a transaction as Kafka record batches of a bounded size. Kafka's
@@ -40,6 +41,11 @@ final class BatchEncoder {
   private static final byte[] NO_HEADERS = {0};
 
   private static final int MAX_BATCH_BYTES = 1_000_000;
+
+  /** A consumer decompresses a whole batch at once. */
+  private static final int MAX_DECOMPRESSED_BYTES = 4 * MAX_BATCH_BYTES;
+
+  private static final int EXPECTED_COMPRESSION_RATIO = 3;
   private static final byte[] EMPTY_HEADER = new byte[DefaultRecordBatch.RECORD_BATCH_OVERHEAD];
 
   /** The attributes, the timestamp delta and the header count. */
@@ -54,7 +60,13 @@ final class BatchEncoder {
   private final int topicBatchBytes;
   private final byte[] lastHeaders;
   private final Queue<MemoryRecords> batches = new ArrayDeque<>();
+  private final @Nullable Lz4FrameWriter compressor;
+
+  /** With a compressor, the records that are not in {@link #batch} yet. */
+  private final ByteWriter block = new ByteWriter(0);
+
   private long expectedRemainingBytes;
+  private int decompressedBytes;
   private ByteWriter batch = new ByteWriter(0);
   private int batchRecordCount;
   private int remainingRecordCount;
@@ -67,7 +79,8 @@ final class BatchEncoder {
       long timestampMillis,
       int topicBatchBytes,
       long expectedBytes,
-      byte[] headers) {
+      byte[] headers, @Nullable Lz4FrameWriter compressor) {
+    this.compressor = compressor;
     this.producer = producer;
     this.timestampMillis = timestampMillis;
     this.maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
@@ -87,14 +100,19 @@ final class BatchEncoder {
       ProducerIdAndEpoch producer,
       long timestampMillis,
       int partitionCount,
-      int topicBatchBytes) {
-    long totalBytes = records.estimateBytes(limitBytes, MAX_RECORD_OVERHEAD_BYTES);
+      BatchSizeLimit sizeLimit) {
+    int topicBatchBytes = sizeLimit.getMaxBatchBytes();
+    Lz4FrameWriter compressor =
+        sizeLimit.settings().isCompressedWithLz4() ? new Lz4FrameWriter() : null;
+    long totalBytes =
+        records.estimateBytes(limitBytes, MAX_RECORD_OVERHEAD_BYTES)
+            / (compressor == null ? 1 : EXPECTED_COMPRESSION_RATIO);
     Int2ObjectMap<BatchEncoder> encoders = new Int2ObjectOpenHashMap<>();
     byte[] headers = encodeHeaders(records.getInputPositions());
     IntFunction<BatchEncoder> createEncoder =
         partition ->
             new BatchEncoder(
-                producer, timestampMillis, topicBatchBytes, totalBytes / partitionCount, headers);
+                producer, timestampMillis, topicBatchBytes, totalBytes / partitionCount, headers, compressor);
     records.readRecords(
         limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
@@ -158,30 +176,50 @@ final class BatchEncoder {
             && EMPTY_HEADER.length + computeMaxRecordBytes(keyLength, valueLength, lastHeaders)
                 <= topicBatchBytes;
     byte[] headers = hasHeaders ? lastHeaders : NO_HEADERS;
-    if (batchRecordCount > 0
-        && batch.size() + computeMaxRecordBytes(keyLength, valueLength, headers) > maxBatchBytes) {
+    int maxRecordBytes = computeMaxRecordBytes(keyLength, valueLength, headers);
+    if (compressor != null && block.size() + maxRecordBytes > Lz4FrameWriter.MAX_BLOCK_BYTES) {
+      compressor.writeBlocks(block, batch);
+    }
+    if (batchRecordCount > 0 && !hasRoom(maxRecordBytes)) {
       finishBatch();
     }
     if (batchRecordCount == 0) {
       long capacityBytes = EMPTY_HEADER.length + Math.max(0, expectedRemainingBytes);
       batch = new ByteWriter((int) Math.min(maxBatchBytes, capacityBytes));
       batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
+      if (compressor != null) {
+        Lz4FrameWriter.writeHeader(batch);
+      }
     }
-    batch.writeSignedVarLong(
+    decompressedBytes += maxRecordBytes;
+    ByteWriter output = compressor == null ? batch : block;
+    output.writeSignedVarLong(
         computeRecordLength(batchRecordCount, keyLength, valueLength)
             + headers.length
             - NO_HEADERS.length);
-    batch.writePrefix(0, 2);
-    batch.writeSignedVarLong(batchRecordCount++);
-    batch.writeSignedVarLong(keyLength);
-    batch.writeBytes(bytes, keyOffset, keyLength);
+    output.writePrefix(0, 2);
+    output.writeSignedVarLong(batchRecordCount++);
+    output.writeSignedVarLong(keyLength);
+    output.writeBytes(bytes, keyOffset, keyLength);
     // A tombstone has the length -1, which takes one byte like 0.
-    batch.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
-    batch.writeBytes(bytes, valueOffset, valueLength);
-    batch.writeBytes(headers, 0, headers.length);
+    output.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
+    output.writeBytes(bytes, valueOffset, valueLength);
+    output.writeBytes(headers, 0, headers.length);
+  }
+
+  /** Assumes that the records which are not compressed yet will not shrink. */
+  private boolean hasRoom(int recordBytes) {
+    return compressor == null
+        ? batch.size() + recordBytes <= maxBatchBytes
+        : batch.size() + Lz4FrameWriter.computeMaxBytes(block.size() + recordBytes) <= maxBatchBytes
+            && decompressedBytes + recordBytes <= MAX_DECOMPRESSED_BYTES;
   }
 
   private void finishBatch() {
+    if (compressor != null) {
+      compressor.writeBlocks(block, batch);
+      Lz4FrameWriter.writeEndMark(batch);
+    }
     ByteBuffer buffer = ByteBuffer.wrap(batch.getArray(), 0, batch.size());
     DefaultRecordBatch.writeHeader(
         buffer,
@@ -189,7 +227,7 @@ final class BatchEncoder {
         /* lastOffsetDelta= */ batchRecordCount - 1,
         batch.size(),
         RecordBatch.MAGIC_VALUE_V2,
-        CompressionType.NONE,
+        compressor == null ? CompressionType.NONE : CompressionType.LZ4,
         TimestampType.CREATE_TIME,
         /* baseTimestamp= */ timestampMillis,
         /* maxTimestamp= */ timestampMillis,
@@ -205,5 +243,6 @@ final class BatchEncoder {
     expectedRemainingBytes -= batch.size();
     baseSequence += batchRecordCount;
     batchRecordCount = 0;
+    decompressedBytes = 0;
   }
 }

@@ -5,7 +5,7 @@ import dev.braid.core.connector.RecordSizeLimit;
 import java.util.OptionalInt;
 
 /**
- * The limit on an uncompressed batch. A broker checks {@code max.message.bytes} again after its own
+ * The limit on a batch. A broker checks {@code max.message.bytes} after the sink's or its own
  * compression, which enlarges incompressible data.
  *
  * @param hasCompressionMargin whether the limit reserves space for that growth

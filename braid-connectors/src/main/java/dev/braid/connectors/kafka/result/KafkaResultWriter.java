@@ -379,9 +379,9 @@ public final class KafkaResultWriter implements ResultWriter {
                     identity,
                     timestampMillis,
                     partitions.length,
-                    batchLimit.getMaxBatchBytes()),
+                    batchLimit),
             executors.encoder())
-        .thenComposeAsync(this::uploadBatches, client.thread())
+        .thenComposeAsync(batches -> uploadBatches(records, batches), client.thread())
         .thenCompose(
             upload ->
                 upload
@@ -398,13 +398,13 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private CompletableFuture<TransactionUpload> uploadBatches(
-      Map<Integer, Queue<MemoryRecords>> batches) {
+      UncommittedRecords records, Map<Integer, Queue<MemoryRecords>> batches) {
     TransactionUpload upload =
         new TransactionUpload(client, coordinator.getTransactionalId(), batches);
     return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
         .whenComplete(
             (ignored, failure) -> {
-              limit.recordUpload(upload.getAppendedBytes(), upload.isDelayed());
+              limit.recordUpload(records.estimateBytes(upload.getRecordCounts()), upload.isDelayed());
               health.recordUpload(upload.wasThrottled(), limit.isActive());
             })
         .thenApply(ignored -> upload);

@@ -51,7 +51,6 @@ final class TransactionUpload {
   private final Map<Integer, Long> endOffsets = new HashMap<>();
   private final Map<Integer, Integer> recordCounts = new HashMap<>();
   private final long startNanos = System.nanoTime();
-  private long appendedBytes;
   private boolean wasThrottled;
   private boolean isTopicIdUnchecked;
 
@@ -113,10 +112,6 @@ final class TransactionUpload {
     return recordCounts;
   }
 
-  long getAppendedBytes() {
-    return appendedBytes;
-  }
-
   boolean wasThrottled() {
     return wasThrottled;
   }
@@ -166,7 +161,6 @@ final class TransactionUpload {
         Queue<MemoryRecords> batches = getBatches(result.index());
         MemoryRecords batch = batches.remove();
         int recordCount = batch.firstBatch().countOrNull();
-        appendedBytes += batch.sizeInBytes();
         recordCounts.merge(result.index(), recordCount, Integer::sum);
         endOffsets.put(result.index(), result.baseOffset() + recordCount);
         if (batches.isEmpty()) {

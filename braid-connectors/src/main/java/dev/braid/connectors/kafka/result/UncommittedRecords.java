@@ -32,6 +32,12 @@ final class UncommittedRecords {
         (share * (batch.getSizeBytes() + (double) recordOverheadBytes * batch.getRecordCount()));
   }
 
+  /** Estimates the size of the keys and values of the given numbers of records. */
+  long estimateBytes(Map<Integer, Integer> countsByPartition) {
+    long count = countsByPartition.values().stream().mapToLong(Integer::longValue).sum();
+    return count * batch.getSizeBytes() / batch.getRecordCount();
+  }
+
   /** Passes the first records in order, until their keys and values have {@code limitBytes}. */
   void readRecords(int limitBytes, ResultBatch.RecordConsumer consumer) {
     if (removedCounts.isEmpty() && batch.getSizeBytes() <= limitBytes) {

@@ -10,6 +10,8 @@ public record TopicSettings(
     int maxBatchBytes,
     String compressionType,
     boolean permitsUncleanElection) {
+  public static final String LZ4 = "lz4";
+
   static final List<String> NAMES =
       List.of(
           TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -27,6 +29,11 @@ public record TopicSettings(
 
   public boolean isCompressedByBroker() {
     return !compressionType.equals("producer") && !compressionType.equals("uncompressed");
+  }
+
+  /** A sink compresses the batches of such a topic itself. */
+  public boolean isCompressedWithLz4() {
+    return compressionType.equals(LZ4);
   }
 
   public boolean isCompacted() {

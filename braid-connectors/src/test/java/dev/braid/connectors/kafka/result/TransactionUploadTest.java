@@ -8,6 +8,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.FakeBroker;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.ResultBatch;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ class TransactionUploadTest {
                   new ProducerIdAndEpoch(1, (short) 0),
                   0,
                   1,
-                  1000));
+                  new BatchSizeLimit(new TopicSettings("compact", 1000, "producer", false), false)));
       thread.submitOperation(() -> upload.appendBatches()).get(60, SECONDS);
       broker.topicId = new Uuid(2, 2);
 
