@@ -1,0 +1,1 @@
+# Result topics in a burst
