@@ -8,14 +8,18 @@ import java.util.function.UnaryOperator;
  * @param prefix the prefix of the backup's objects, ending with a slash
  * @param refreshCount the number of refreshes in each {@link
  *     dev.braid.state.store.StoreSettings#backupIntervalNanos}; with 0, only requests cause one
- * @param firstSpreadNanos the least time over which the job spreads its tasks' first backups, up
- *     to the period of the refreshes
+ * @param firstSpreadNanos the least time over which the job spreads its tasks' first backups, up to
+ *     the period of the refreshes
  * @param fallback what the store restores if no checkpoint is readable
  * @param summarizeMetadata reduces a checkpoint's metadata to what the manifest holds. It runs on
  *     any thread.
  */
 public record BackupSpecification(
-    String prefix, int refreshCount, long firstSpreadNanos, Fallback fallback, UnaryOperator<byte[]> summarizeMetadata) {
+    String prefix,
+    int refreshCount,
+    long firstSpreadNanos,
+    Fallback fallback,
+    UnaryOperator<byte[]> summarizeMetadata) {
   public BackupSpecification(String prefix, int refreshCount, Fallback fallback) {
     this(prefix, refreshCount, 0, fallback, UnaryOperator.identity());
   }

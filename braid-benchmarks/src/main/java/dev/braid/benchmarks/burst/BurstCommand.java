@@ -108,7 +108,8 @@ public final class BurstCommand implements Callable<Integer> {
             .withPartitionCount(INPUT_PARTITION_COUNT)
             .withJvmOptions(jvmOptions)
             .withKafka(kafka.getAddress());
-    ClusterOptions options = new ClusterOptions(directory, settings, CpuAllocation.allocateCores(0));
+    ClusterOptions options =
+        new ClusterOptions(directory, settings, CpuAllocation.allocateCores(0));
     try (BenchmarkCluster cluster = BenchmarkCluster.startCluster(options, 0, output)) {
       PollenfeedJob.startJob(
           cluster.openClient(),

@@ -168,7 +168,8 @@ final class AdminSession implements TransactionalIds {
 
   /**
    * Creates the topic with at least the broker's default replication and at least {@code minimum},
-   * as far as the cluster has brokers for it. It gets LZ4 unless the broker prescribes a compression.
+   * as far as the cluster has brokers for it. It gets LZ4 unless the broker prescribes a
+   * compression.
    */
   TopicDescription createTopic(
       int partitionCount, Replication minimum, Map<String, String> settings) throws TopicException {

@@ -19,7 +19,9 @@ final class ReplayVolume {
   private long capturedNanos;
   private long deltaCount;
 
-  /** The largest advance of a partition whose source is in this task's rack, or 0 if it is small. */
+  /**
+   * The largest advance of a partition whose source is in this task's rack, or 0 if it is small.
+   */
   private long rackAdvance;
 
   /** That rack's share of the workers, if {@link #rackAdvance} is positive. */

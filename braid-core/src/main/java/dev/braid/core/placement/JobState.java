@@ -66,7 +66,8 @@ public final class JobState implements JobPlacement {
 
   @Override
   public int countWorkers(String rack) {
-    return (int) sessions.values().stream().filter(each -> each.getNode().rack().equals(rack)).count();
+    return (int)
+        sessions.values().stream().filter(each -> each.getNode().rack().equals(rack)).count();
   }
 
   @Override

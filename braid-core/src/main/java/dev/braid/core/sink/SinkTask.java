@@ -49,7 +49,8 @@ import org.slf4j.LoggerFactory;
  * its states.
  *
  * <p>It confirms the frames of a transaction one commit interval after its commit. Owners answer a
- * confirmation with their next frame, so their frames arrive together and share a transaction ({@link CommitSchedule}).
+ * confirmation with their next frame, so their frames arrive together and share a transaction
+ * ({@link CommitSchedule}).
  */
 public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
@@ -120,7 +121,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     this.commitIntervalNanos = TimeUnit.MILLISECONDS.toNanos(plan.commitIntervalMillis());
     this.schedule =
         new CommitSchedule(
-            commitIntervalNanos, topology.results().stream().mapToInt(ResultTopic::taskCount).sum());
+            commitIntervalNanos,
+            topology.results().stream().mapToInt(ResultTopic::taskCount).sum());
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     VersionHasher hasher = new VersionHasher(context.getServices().random().nextLong());
     this.encoder = new ResultEncoder(topology, context.getId(), hasher);
@@ -467,9 +469,9 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   }
 
   /**
-   * Returns the size at which a transaction ends that has {@code readyBytes} of frames. All sink tasks may encode at once, so a size
-   * above the task's share needs a reservation. Without one the task still does not wait, because a
-   * stalled sink may hold the memory (P3).
+   * Returns the size at which a transaction ends that has {@code readyBytes} of frames. All sink
+   * tasks may encode at once, so a size above the task's share needs a reservation. Without one the
+   * task still does not wait, because a stalled sink may hold the memory (P3).
    */
   static long reserveTransactionBytes(PoolAccount memory, long frameBytes, long readyBytes) {
     long borrowedBytes =

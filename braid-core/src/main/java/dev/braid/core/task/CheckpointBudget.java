@@ -64,9 +64,9 @@ public final class CheckpointBudget {
   }
 
   /**
-   * Returns whether the job can afford that the receivers in a source's rack checkpoint after {@code
-   * elapsedNanos}. The rack has {@code workerShare} of the workers, and the source's partition {@code
-   * offsetShare} of the input and so of the budget.
+   * Returns whether the job can afford that the receivers in a source's rack checkpoint after
+   * {@code elapsedNanos}. The rack has {@code workerShare} of the workers, and the source's
+   * partition {@code offsetShare} of the input and so of the budget.
    */
   public boolean permitsRackRound(double workerShare, double offsetShare, long elapsedNanos) {
     return offsetShare * (double) elapsedNanos

@@ -18,7 +18,9 @@ class JobDefaultsTest {
   })
   void resultPartitionsFollowTheInputAndDivideTheOwners(
       int workerCount, int inputPartitionCount, Integer aggregateCount, int expectedCount) {
-    assertThat(JobDefaults.chooseResultPartitionCount(workerCount, inputPartitionCount, aggregateCount))
+    assertThat(
+            JobDefaults.chooseResultPartitionCount(
+                workerCount, inputPartitionCount, aggregateCount))
         .isEqualTo(expectedCount);
   }
 }

@@ -194,7 +194,10 @@ final class JobSubmitter {
             topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST)));
     List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
     List<ResultTopic> results =
-        List.copyOf(prepareResultTopics(plan, plan.sinks(), input, original.parallelism().aggregateCount(), cluster).values());
+        List.copyOf(
+            prepareResultTopics(
+                    plan, plan.sinks(), input, original.parallelism().aggregateCount(), cluster)
+                .values());
     return new DerivedSubmission(
         request.name(),
         original,
@@ -220,7 +223,13 @@ final class JobSubmitter {
     TimeUnitCheck.checkNewViews(request.plan().source(), request.plan().views(), input, topics);
     List<ResultTopic> results =
         List.copyOf(
-            prepareResultTopics(request.plan(), request.plan().sinks(), input, request.aggregateCount(), cluster).values());
+            prepareResultTopics(
+                    request.plan(),
+                    request.plan().sinks(),
+                    input,
+                    request.aggregateCount(),
+                    cluster)
+                .values());
     Integer aggregateCount = request.aggregateCount();
     if (aggregateCount == null) {
       int partitionCount =
@@ -296,7 +305,11 @@ final class JobSubmitter {
         request.plan(),
         startOffsets,
         prepareResultTopics(
-            request.plan(), listAddedSinks(request.plan(), change), job.input(), job.parallelism().aggregateCount(), cluster),
+            request.plan(),
+            listAddedSinks(request.plan(), change),
+            job.input(),
+            job.parallelism().aggregateCount(),
+            cluster),
         request.recompiledViews(),
         request.file());
   }
@@ -309,13 +322,18 @@ final class JobSubmitter {
 
   /** Returns the topics by the names of {@code sinks}, in their order. */
   private Map<String, ResultTopic> prepareResultTopics(
-      JobPlan plan, List<SinkPlan> sinks, InputTopic input, @Nullable Integer aggregateCount, ClusterSnapshot cluster)
+      JobPlan plan,
+      List<SinkPlan> sinks,
+      InputTopic input,
+      @Nullable Integer aggregateCount,
+      ClusterSnapshot cluster)
       throws TopicException {
     int workerCount = cluster.status().countActiveWorkers();
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
     input.listTopicIds().forEach(id -> usersByTopicId.put(id, "this job's source"));
     int defaultCount =
-        JobDefaults.chooseResultPartitionCount(workerCount, input.startOffsets().size(), aggregateCount);
+        JobDefaults.chooseResultPartitionCount(
+            workerCount, input.startOffsets().size(), aggregateCount);
     Map<String, ResultTopic> results = new LinkedHashMap<>();
     for (SinkPlan sink : sinks) {
       WindowPlan window = plan.views().get(sink.view()).window();

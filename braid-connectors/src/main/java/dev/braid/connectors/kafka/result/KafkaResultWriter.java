@@ -374,12 +374,7 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenApplyAsync(
             batchLimit ->
                 BatchEncoder.encodeTransaction(
-                    records,
-                    limitBytes,
-                    identity,
-                    timestampMillis,
-                    partitions.length,
-                    batchLimit),
+                    records, limitBytes, identity, timestampMillis, partitions.length, batchLimit),
             executors.encoder())
         .thenComposeAsync(batches -> uploadBatches(records, batches), client.thread())
         .thenCompose(
@@ -404,7 +399,8 @@ public final class KafkaResultWriter implements ResultWriter {
     return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
         .whenComplete(
             (ignored, failure) -> {
-              limit.recordUpload(records.estimateBytes(upload.getRecordCounts()), upload.isDelayed());
+              limit.recordUpload(
+                  records.estimateBytes(upload.getRecordCounts()), upload.isDelayed());
               health.recordUpload(upload.wasThrottled(), limit.isActive());
             })
         .thenApply(ignored -> upload);

@@ -49,7 +49,8 @@ class TransactionUploadTest {
                   new ProducerIdAndEpoch(1, (short) 0),
                   0,
                   1,
-                  new BatchSizeLimit(new TopicSettings("compact", 1000, "producer", false), false)));
+                  new BatchSizeLimit(
+                      new TopicSettings("compact", 1000, "producer", false), false)));
       thread.submitOperation(() -> upload.appendBatches()).get(60, SECONDS);
       broker.topicId = new Uuid(2, 2);
 
