@@ -405,3 +405,8 @@ A sink's first scan request now reads its last header. `SinkCatchUpTest.failNext
 
 `slotWithLostEventsTakesNoRowOfALowerVersion` now restarts the owner from a checkpoint without slot positions, and keeps its assertions. Its earlier schedule is a case of
 `sourceFindsTheLostEventsOfASlot`, in which the source stops before a partial task sends a row.
+## Quota tests on compressed result topics
+
+A result topic that Braid creates is now [compressed](sink-bursts.md). The values of `ResultWriterLimitsIT.commitsALargeBatchUnderAQuotaWhileInputIsRead`,
+`scansUnderAConsumerQuotaThatAdmitsNoFullResponse` and `ScanQuotaIT` repeat one character, so they no longer reached their quotas. These tests now create an uncompressed topic first.
+Their bytes on the wire, quotas and assertions are the same as before.

@@ -112,6 +112,13 @@ final class KafkaFixture implements AutoCloseable {
         createSourcePlan("input"), null, createSinkPlan(topic), partitionCount, taskCount);
   }
 
+  /** Creates a job with one sink task, whose values take their full size on the wire. */
+  JobTopology createUncompressedResultJob(String topic, int partitionCount)
+      throws IOException, TopicException {
+    kafka.createTopic(topic, partitionCount, Map.of("cleanup.policy", "compact"));
+    return createResultJob(topic, partitionCount, 1);
+  }
+
   JobTopology createResultJob(String topic, int partitionCount, int taskCount)
       throws IOException, TopicException {
     SinkPlan sink = createSinkPlan(topic);

@@ -67,7 +67,7 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     List<String> events = generateValues("event", 10);
     fixture.produceValues(inputTopic, events);
     InputPartition input = fixture.openPartition(inputTopic, 0);
-    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 2, 1), 0);
+    ResultWriter writer = fixture.openWriter(fixture.createUncompressedResultJob(topic, 2), 0);
     waitForResult(writer::initialize);
     List<String> values = generateValues("x".repeat(100), 24_000);
     ResultBatch batch = addRecords(addRecords(new ResultBatch(), 0, values), 1, values);
@@ -100,7 +100,7 @@ class ResultWriterLimitsIT extends SingleBrokerTestBase {
     String inputTopic = fixture.createTopic(1);
     fixture.produceValues(inputTopic, List.of("x".repeat(20_000)));
     InputPartition input = fixture.openPartition(inputTopic, 0);
-    ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
+    ResultWriter writer = fixture.openWriter(fixture.createUncompressedResultJob(topic, 1), 0);
     long[] endOffsets = waitForResult(writer::initialize);
     for (int index = 0; index < 55; index++) {
       endOffsets = commitValues(writer, 0, List.of("x".repeat(10_000)));

@@ -21,7 +21,8 @@ class ScanQuotaIT extends SingleBrokerTestBase {
   @Test
   void scansABatchThatExceedsTheConsumerQuota() throws Exception {
     ResultWriterLimitsIT.setByteRate(fixture, "consumer_byte_rate", 10_000.0);
-    ResultWriter writer = fixture.openWriter(fixture.createResultJob(generateTopicName(), 1, 1), 0);
+    ResultWriter writer =
+        fixture.openWriter(fixture.createUncompressedResultJob(generateTopicName(), 1), 0);
     long[] startOffsets = retryUntilResult(writer::initialize);
     long[] batchOffsets = commitValues(writer, 0, List.of("x"));
     KafkaFixture.<Long>retryUntilResult(

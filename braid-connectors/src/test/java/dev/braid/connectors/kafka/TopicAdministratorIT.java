@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -24,6 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
@@ -248,6 +250,9 @@ class TopicAdministratorIT extends SingleBrokerTestBase {
     assertThat(existing.startOffsets()).containsExactly(1L, 0L, 0L);
     assertThat(existing.taskCount()).isEqualTo(3);
     assertRefusal(fixture.createSourcePlan(topic), "cleanup.policy=compact", false);
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Config config = fixture.admin.describeConfigs(List.of(resource)).all().get().get(resource);
+    assertThat(config.get("compression.type").value()).isEqualTo("lz4");
   }
 
   @Test
