@@ -79,7 +79,8 @@ final class BatchEncoder {
       long timestampMillis,
       int topicBatchBytes,
       long expectedBytes,
-      byte[] headers, @Nullable Lz4FrameWriter compressor) {
+      byte[] headers,
+      @Nullable Lz4FrameWriter compressor) {
     this.compressor = compressor;
     this.producer = producer;
     this.timestampMillis = timestampMillis;
@@ -112,7 +113,12 @@ final class BatchEncoder {
     IntFunction<BatchEncoder> createEncoder =
         partition ->
             new BatchEncoder(
-                producer, timestampMillis, topicBatchBytes, totalBytes / partitionCount, headers, compressor);
+                producer,
+                timestampMillis,
+                topicBatchBytes,
+                totalBytes / partitionCount,
+                headers,
+                compressor);
     records.readRecords(
         limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
