@@ -28,3 +28,8 @@ Stub workers exchange no rows with sinks, so the packets that this saves were no
 ## Following the change
 
 A receiver now skips a state write that leaves its senders' stage alone, and a worker updates its ring of neighbors in place of sorting it. Neither was measured alone.
+
+## Placing a lost rack
+
+Comparing 2,000 workers for each of 300 tasks is most of the time until a lost rack is placed. Nearly all of those workers are equally good, so an owner now compares its group and 32 others, and
+all only if none of those is free. In one run each of `stub-cluster --warm-up 15s` on four unsaturated cores, 302 tasks were placed 218 ms after the kill before, and 126 ms after it now.

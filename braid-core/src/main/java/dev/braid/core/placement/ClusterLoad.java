@@ -91,6 +91,10 @@ final class ClusterLoad {
     return List.copyOf(workers.values());
   }
 
+  int countWorkers() {
+    return workers.size();
+  }
+
   @Nullable WorkerLoad findWorker(int sessionId) {
     return workers.get(sessionId);
   }

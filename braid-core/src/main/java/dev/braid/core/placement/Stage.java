@@ -38,6 +38,17 @@ final class Stage {
         .mapToObj(rank -> tasks.get(rank % groupSize * groupCount + rank / groupSize));
   }
 
+  /** Returns the tasks in the group of {@code task}, or none in a stage without groups. */
+  List<TaskPlacement> listGroup(TaskId task) {
+    List<TaskPlacement> group = new ArrayList<>();
+    for (int index = task.index() % groupCount;
+        hasGroups() && index < tasks.size();
+        index += groupCount) {
+      group.add(tasks.get(index));
+    }
+    return group;
+  }
+
   TaskKind getKind() {
     return tasks.get(0).task().kind();
   }

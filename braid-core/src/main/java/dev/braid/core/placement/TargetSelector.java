@@ -1,6 +1,7 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskKind;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ final class TargetSelector {
   private static final double FIRST_SOURCE_SPEED_FACTOR = 0.25;
 
   private static final int CRITERION_COUNT = 10;
+  private static final int MIN_SAMPLED_WORKER_COUNT = 512;
+  private static final int SAMPLE_SIZE = 32;
 
   /** A task that needs this much of an event loop gains from an idle one on a saturated machine. */
   private static final double MIN_HOT_TASK_CORES = 0.05;
@@ -48,8 +51,12 @@ final class TargetSelector {
 
   private final ClusterLoad load;
   private final List<WorkerLoad> workers;
+
+  // These two are by a worker's index, and are 0 for a candidate that is not among the workers.
   private final double[] restoreLimits;
   private final double[] sourceSpeedFactors;
+
+  private int nextSampleIndex;
 
   /** Chooses among {@code workers}, which is not empty. */
   TargetSelector(ClusterLoad load, List<WorkerLoad> workers) {
@@ -57,25 +64,61 @@ final class TargetSelector {
     this.workers = workers;
     double meanTaskCount =
         workers.stream().mapToInt(WorkerLoad::getTaskCount).average().orElseThrow();
-    sourceSpeedFactors =
-        workers.stream()
-            .mapToDouble(
-                worker ->
-                    worker.hostsSource() || worker.getTaskCount() >= meanTaskCount / 2
-                        ? 1
-                        : FIRST_SOURCE_SPEED_FACTOR)
-            .toArray();
-    double[] capacities = workers.stream().mapToDouble(WorkerLoad::computeSpareCapacity).toArray();
-    double meanCapacity = Arrays.stream(capacities).average().orElseThrow();
-    restoreLimits =
-        Arrays.stream(capacities)
-            .map(capacity -> RESTORES_PER_WORKER * capacity / meanCapacity)
-            .map(limit -> limit < 1 ? limit : Math.rint(limit))
-            .toArray();
+    double meanCapacity =
+        workers.stream().mapToDouble(WorkerLoad::computeSpareCapacity).average().orElseThrow();
+    sourceSpeedFactors = new double[load.countWorkers()];
+    restoreLimits = new double[load.countWorkers()];
+    for (WorkerLoad worker : workers) {
+      sourceSpeedFactors[worker.getIndex()] =
+          worker.hostsSource() || worker.getTaskCount() >= meanTaskCount / 2
+              ? 1
+              : FIRST_SOURCE_SPEED_FACTOR;
+      double limit = RESTORES_PER_WORKER * worker.computeSpareCapacity() / meanCapacity;
+      restoreLimits[worker.getIndex()] = limit < 1 ? limit : Math.rint(limit);
+    }
   }
 
-  /** Returns the best other worker that {@code cause} permits, if there is one. */
+  /**
+   * Returns the best other worker that {@code cause} permits, if there is one. Among thousands, a
+   * lost owner takes the best of a sample if it would restore alone there, with room to spare.
+   */
   @Nullable WorkerLoad selectWorker(Stage stage, TaskPlacement task, Cause cause) {
+    if (cause == Cause.REMOVAL
+        && stage.getKind() == TaskKind.AGGREGATE
+        && workers.size() >= MIN_SAMPLED_WORKER_COUNT) {
+      WorkerLoad best = compareWorkers(drawSample(stage, task), stage, task, cause);
+      if (best != null
+          && isIdle(best)
+          && best.predictUtilization(load.getCost(task)) <= LoadTable.OVERLOAD_UTILIZATION) {
+        return best;
+      }
+    }
+    return compareWorkers(workers, stage, task, cause);
+  }
+
+  /** Returns the workers of the task's group, and the next few of all workers. */
+  private List<WorkerLoad> drawSample(Stage stage, TaskPlacement task) {
+    List<WorkerLoad> sample = new ArrayList<>();
+    for (TaskPlacement peer : stage.listGroup(task.task())) {
+      WorkerLoad worker = load.findWorker(peer.session());
+      if (worker != null && isIdle(worker) && !sample.contains(worker)) {
+        sample.add(worker);
+      }
+    }
+    for (int count = 0; count < SAMPLE_SIZE; count++) {
+      sample.add(workers.get(nextSampleIndex));
+      nextSampleIndex = (nextSampleIndex + 1) % workers.size();
+    }
+    return sample;
+  }
+
+  /** Returns whether the worker restores nothing, and has half of the mean spare capacity. */
+  private boolean isIdle(WorkerLoad worker) {
+    return worker.getRestoreCount() == 0 && restoreLimits[worker.getIndex()] >= 1;
+  }
+
+  private @Nullable WorkerLoad compareWorkers(
+      List<WorkerLoad> choices, Stage stage, TaskPlacement task, Cause cause) {
     TaskCost cost = load.getCost(task);
     boolean isPartial = stage.getKind() == TaskKind.PARTIAL;
     boolean isAwaitedSource = stage.getKind() == TaskKind.SOURCE && !cost.equals(TaskCost.UNKNOWN);
@@ -83,8 +126,8 @@ final class TargetSelector {
     double[] criteria = new double[CRITERION_COUNT];
     double[] bestCriteria = new double[CRITERION_COUNT];
     WorkerLoad best = null;
-    for (int index = 0; index < workers.size(); index++) {
-      WorkerLoad worker = workers.get(index);
+    for (WorkerLoad worker : choices) {
+      int index = worker.getIndex();
       double utilization = worker.predictUtilization(cost);
       if (utilization > cause.maxUtilization
           || (needsHeadroom && worker.isSaturated())
@@ -110,11 +153,7 @@ final class TargetSelector {
       criteria[3] = Math.floor(worker.getRestoreCount() / restoreLimits[index]);
       criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
       // The group must not slow the recovery, so it counts only where the task restores alone.
-      boolean isIdleGroupMember =
-          worker.getRestoreCount() == 0
-              && restoreLimits[index] >= 1
-              && stage.countTasksInGroup(worker, task.task()) > 0;
-      criteria[5] = isIdleGroupMember ? 0 : 1;
+      criteria[5] = isIdle(worker) && stage.countTasksInGroup(worker, task.task()) > 0 ? 0 : 1;
       criteria[6] = slowness;
       criteria[7] = stageDensity;
       criteria[8] = rackDensity;
