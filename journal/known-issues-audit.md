@@ -6,28 +6,20 @@ The second judged 575893d1. Neither ran anything, so "fails on the old behaviour
 | Verdict | Count | Numbers, in the order of that release's list |
 | --- | --- | --- |
 | [Fixed](#fixed) | 25 | 2, 3, 5, 7, 8, 11 to 15, 17 to 19, 21, 26, 27, 30, 32 to 34, 36, 38, 40 to 42 |
-| [Fixed after the review](#fixed-after-the-review) | 3 | 10, 29, 35 |
+| [Fixed after the review](#fixed-after-the-review) | 4 | 1, 10, 29, 35 |
 | [No possible fix](#no-possible-fix) | 9 | 4, 6, 9, 16, 22, 28, 31, 37, 39 |
 | [No wrong answer](#no-wrong-answer) | 4 | 20, 23 to 25 |
-| [Open](#open) | 1 | 1 |
 
 [Four more](#found-since) were found during this work, and are fixed. An issue counts as open while any of its cases has a fix left to try, however rare that case is.
 A proof must show two histories that no node can tell apart, or data that exists nowhere and that Braid could not have kept, or that every fix breaks another promise.
 
-## Open
-
-It is narrower than in 0.4.1.
-
-| | Issue | What is closed | What remains | Fix left to try |
-| --- | --- | --- | --- | --- |
-| 1 | Rows can cover less after Kafka loses input while the tasks fail too | A running partial task is heard. Result topics are checked by [versions](input-truncation.md#the-version-check) and by [input positions](input-truncation.md#input-positions-in-each-transaction) (`TruncationScheduleTest`, `InputTruncationIT`). A second reader (a model) has reviewed the versions, and nobody the positions. The [proof](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix) for absent or silent evidence holds. | New events replace the lost ones, and [the position is compacted away or known only from a slot](input-truncation.md#what-the-positions-leave). | Repeat all positions in each header. Report a slot's position to the source, and store it in the checkpoint. |
-
 ## Fixed after the review
 
-No reviewer has judged these. Each test fails under the named mutation, which restores the earlier behaviour.
+A reader (a model) who wrote none of them has read the fixes of 10, 29 and 35, and the version check of 1. Each test fails under the named mutation, which restores the earlier behaviour.
 
 | | Issue | Test and mutation | What remains, and why it has no fix |
 | --- | --- | --- | --- |
+| 1 | Rows can cover less after Kafka loses input while the tasks fail too | A running partial task is heard, and result topics are checked by [versions](input-truncation.md#the-version-check) and by [input positions](input-truncation.md#input-positions-in-each-transaction). `TruncationScheduleTest`, `InputTruncationIT`, `r7-version-check-ignores-input-positions`, `r7-restarted-sink-omits-the-stored-positions` | Evidence that is absent or silent, which [the proof](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix) covers. That includes [records without positions](input-truncation.md#what-the-positions-leave). |
 | 10 | A task restores another task's checkpoint if an earlier release wrote it | `BackupScheduleTest.ownerOfAnOldViewRefusesAnotherOwnersCheckpointOfThePrecedingEpoch`, `r15-keys-of-the-preceding-epoch-are-not-checked` | A checkpoint without a key of another task, which [proof 1](#remainders-of-the-backups) covers. |
 | 29 | A deletion of all objects of a windowed view can go unnoticed at an upgrade | `DeletionAtUpgradeTest.groupOffsetsKeepAnExpiredWindowFromReturning`, `r13-group-offsets-are-not-checked` | A job whose group has no readable offset above the start. The [proof](bugs/deletion-at-upgrade-goes-unnoticed.md) covers it. |
 | 35 | A take-over keeps the rows that the previous holder has lowered | `TakeoverAtUpgradeTest.upgradeRestoresTheRowThatAnEarlierTakeoverHasKept`, `r10-rows-of-an-earlier-takeover-are-not-compared` | Only the rows of expired windows, which the job no longer has (issue 6). |

@@ -5,9 +5,10 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Losses and wrong answers
 
-[One of the 42 issues of release 0.4.1](known-issues-audit.md#open) has a fix left to try.
+None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix left to try.
 
-- New events can hide a loss of input if [its position is compacted away, or known only from a slot](input-truncation.md#what-the-positions-leave).
+- The cost of the [input positions](input-truncation.md#input-positions-in-each-transaction) has not been measured, and no model covers their compaction or the positions of slots.
+- While an owner or a sink stays down after an election that coincided with a source's restart, every later recovery of an owner repeats the version check.
 
 ## Decoding
 
