@@ -26,6 +26,9 @@ So under repeated failures only workers above 1.25 times their share give tasks 
 That left every replacement in a large cluster empty for ten minutes, since no worker there reaches 1.25 times its share. Filling them with the next lost tasks would need no planned move, but a cold JVM is the slowest
 place for a restore. So a replacement now gets its share once it has been a member for the delay. The price is one planned move for each lost task, which the first choice had avoided.
 
+Those moves must pause no key for 2 s. A real replacement with a third of a core, and so without a warm-up, got 24 tasks in batches that doubled. The first two paused for 1.0 s and the next two for 0.3 s,
+but batches of eight overlapped and took up to 1.9 s. Large clusters therefore move one task, and then two every 2 s. That pace has run only in simulated time. It limits a large cluster to 8 moves a second.
+
 ## Figures
 
 `MoveBudgetTest`, in simulated time. [Real processes](saturated-clusters.md) later showed that the budget alone is not enough.

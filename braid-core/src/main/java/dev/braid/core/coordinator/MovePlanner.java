@@ -50,6 +50,9 @@ final class MovePlanner {
   /** Until the whole delay, it takes only from workers with over this many times their share. */
   private static final double CHURN_DONOR_FACTOR = 1.25;
 
+  /** See {@link Rebalancer#isPaced}. All targets get their batches in one write. */
+  private static final long PACED_BATCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** Planning reads all placements, so while nothing changes it pauses: for 1 s at 40,000 tasks. */
   private static final long IDLE_NANOS_PER_TASK = 25_000;
 
@@ -76,6 +79,7 @@ final class MovePlanner {
   private long lastRevocationNanos = Clock.NEVER;
   private boolean hasChurn;
   private long nextPlanningNanos;
+  private long nextBatchNanos = Long.MIN_VALUE;
   private int rebalanceRoundCount;
 
   /**
@@ -346,7 +350,7 @@ final class MovePlanner {
                             ? delayNanos
                             : minMembershipNanos))
             .collect(Collectors.toCollection(ArrayList::new));
-    if (targets.isEmpty()) {
+    if (targets.isEmpty() || clock.getNanos() < nextBatchNanos) {
       return;
     }
     Rebalancer rebalancer =
@@ -372,6 +376,9 @@ final class MovePlanner {
                 Math.min(MAX_MOVES_PER_WORKER, round.countFreeSlots(MAX_REBALANCE_MOVES))),
             Successor.Phase.PRELOAD);
       }
+    }
+    if (rebalancer.isPaced() && round.draft().countTaskUpdates() > 0) {
+      nextBatchNanos = clock.getNanos() + PACED_BATCH_INTERVAL_NANOS;
     }
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * back. The members of a {@link SourcePool} share only the sources, and only among themselves.
  */
 public final class Rebalancer {
+  private static final int MAX_PACED_BATCH_SIZE = 2;
+
   private static final Comparator<Choice> PREFERENCE =
       Comparator.comparing(Choice::hasRunOnTarget)
           .thenComparing(Choice::joinsGroup)
@@ -76,6 +78,14 @@ public final class Rebalancer {
     }
   }
 
+  /**
+   * Returns whether batches are small and must be spaced. The workers of a large cluster have
+   * little CPU time and run no warm-up, so restores that overlap would each take seconds.
+   */
+  public boolean isPaced() {
+    return load.isLargeCluster();
+  }
+
   /** Returns whether {@code target} has its share, with the tasks that are moving to it. */
   public boolean hasShare(WorkerSession target) {
     WorkerLoad receiver = Objects.requireNonNull(load.findWorker(target.id()));
@@ -91,7 +101,12 @@ public final class Rebalancer {
   public List<TaskPlacement> selectTasks(
       WorkerSession target, Predicate<TaskPlacement> hasRunOnTarget, int maxTaskCount) {
     WorkerLoad receiver = Objects.requireNonNull(load.findWorker(target.id()));
-    int batchSize = Math.min(maxTaskCount, Math.max(2, receiver.getTaskCount()));
+    int batchSize =
+        Math.min(
+            maxTaskCount,
+            isPaced()
+                ? Math.min(MAX_PACED_BATCH_SIZE, 1 + receiver.getTaskCount())
+                : Math.max(2, receiver.getTaskCount()));
     List<TaskPlacement> placements = new ArrayList<>();
     while (placements.size() < batchSize && !hasShare(target)) {
       Choice choice = findBestChoice(receiver, hasRunOnTarget);

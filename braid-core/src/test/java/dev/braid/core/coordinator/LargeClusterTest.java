@@ -57,7 +57,7 @@ class LargeClusterTest {
   }
 
   @Test
-  void replacementOfASourceWorkerConnectsToAllWorkersBeforeItGetsASource() {
+  void replacementOfASourceWorkerConnectsToAllWorkersAndThenGetsItsSourcesInSmallBatches() {
     cluster.checksEpochs = false;
     cluster.awaitWorkers();
     cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 200, WORKER_COUNT));
@@ -69,6 +69,10 @@ class LargeClusterTest {
     cluster.runUntil(() -> !replacement.epochs.isEmpty(), 80_000);
 
     assertThat(replacement.prober.probedAddresses).hasSize(WORKER_COUNT - 1);
+    assertThat(replacement.epochs).hasSize(1);
+    cluster.runUntil(() -> replacement.epochs.size() == 3, 3000);
+    cluster.assertHoldsFor(1000, () -> replacement.epochs.size() == 3);
+    cluster.runUntil(() -> replacement.epochs.size() == 200 / 32, 10_000);
   }
 
   private static long measureReceivedBytes(TestWorker worker, Runnable period) {
