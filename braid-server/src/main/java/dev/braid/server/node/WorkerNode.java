@@ -129,7 +129,9 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
-    rounds = new WorkerRounds(runtime.networkLoop, hostLoops.stream().map(HostLoop::loop).toList());
+    rounds =
+        new WorkerRounds(
+            taskTransport, runtime.networkLoop, hostLoops.stream().map(HostLoop::loop).toList());
     warmUp =
         new WorkerWarmUp(
             runtime.startLoop("warm-up"), kafka, runtime.objectStore.createReadWarmUp());

@@ -5,6 +5,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.SendIntervals;
 import dev.braid.server.runtime.EventLoop;
+import dev.braid.server.transport.Transport;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -18,19 +19,23 @@ final class WorkerRounds {
   /** A worker with a source relays reads, which pass it twice, so its rounds are shorter. */
   private static final int SOURCE_ROUND_DIVISOR = 4;
 
+  private final Transport transport;
   private final EventLoop networkLoop;
   private final List<EventLoop> taskLoops;
-  private final BitSet loopsWithTasks = new BitSet();
+  private final BitSet loopsWithReceivers = new BitSet();
   private final BitSet loopsWithSources = new BitSet();
   private long roundNanos;
 
-  WorkerRounds(EventLoop networkLoop, List<EventLoop> taskLoops) {
+  WorkerRounds(Transport transport, EventLoop networkLoop, List<EventLoop> taskLoops) {
+    this.transport = transport;
     this.networkLoop = networkLoop;
     this.taskLoops = taskLoops;
   }
 
   void handleAssignment(int loopIndex, HostAssignment assignment) {
-    loopsWithTasks.set(loopIndex, !assignment.tasks().isEmpty());
+    loopsWithReceivers.set(
+        loopIndex,
+        assignment.tasks().stream().anyMatch(task -> task.task().kind() != TaskKind.SOURCE));
     loopsWithSources.set(
         loopIndex,
         assignment.tasks().stream().anyMatch(task -> task.task().kind() == TaskKind.SOURCE));
@@ -42,6 +47,9 @@ final class WorkerRounds {
     networkLoop.setRoundInterval(
         Duration.ofNanos(
             loopsWithSources.isEmpty() ? roundNanos : roundNanos / SOURCE_ROUND_DIVISOR));
+    // A worker that also receives deltas must notice a silent source itself.
+    transport.setRarePings(
+        roundNanos > 0 && !loopsWithSources.isEmpty() && loopsWithReceivers.isEmpty());
     networkLoop.batchWakeUps(roundNanos == 0 ? Set.of() : Set.copyOf(taskLoops));
     taskLoops.get(loopIndex).batchWakeUps(roundNanos == 0 ? Set.of() : Set.of(networkLoop));
   }
@@ -51,6 +59,6 @@ final class WorkerRounds {
    * tasks spread over many such workers, so a warm-up would cost more than the recoveries it helps.
    */
   boolean isLightWorker() {
-    return roundNanos > 0 && !loopsWithTasks.isEmpty() && loopsWithSources.isEmpty();
+    return roundNanos > 0 && !loopsWithReceivers.isEmpty() && loopsWithSources.isEmpty();
   }
 }

@@ -39,6 +39,9 @@ final class Connection extends ByteToMessageDecoder {
 
   static final long REPEATED_HANDSHAKE_TIMEOUT_MILLIS = 2_000;
 
+  /** Less input than this has not delayed a ping, so it gets no unsolicited reply. */
+  private static final int MIN_BACKLOG_BYTES = 16 << 10;
+
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(256 << 10, 1 << 20);
 
@@ -50,6 +53,9 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable PeerLink link;
 
   private boolean isEstablished;
+
+  /** The bytes of the frames that have arrived since the last write. */
+  private long unansweredBytes;
 
   /** Takes over {@code channel}, which is not registered yet. */
   Connection(Transport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -80,11 +86,12 @@ final class Connection extends ByteToMessageDecoder {
   /** Writes {@code frames}, which take {@code sizeBytes} in all, with one system call. */
   void writeFrames(List<Frame> frames, int sizeBytes) {
     ByteBuf buffer = channel.alloc().ioBuffer(Frame.PING.getSizeBytes() + sizeBytes);
-    if (isEstablished && liveness.maybeStartPing(transport.getRunningNanos())) {
+    if (maybeStartPing(transport.getRunningNanos())) {
       Frame.PING.writeTo(buffer);
     }
     frames.forEach(frame -> frame.writeTo(buffer));
     liveness.recordWrite();
+    unansweredBytes = 0;
     channel.writeAndFlush(buffer, channel.voidPromise());
   }
 
@@ -130,7 +137,9 @@ final class Connection extends ByteToMessageDecoder {
       }
     } else {
       Objects.requireNonNull(link).handleInput(frame);
-      if (liveness.recordPacketBytes(nowNanos)) {
+      unansweredBytes += frame == null ? 0 : frame.getSizeBytes();
+      if (liveness.recordPacketBytes(nowNanos)
+          && unansweredBytes + input.readableBytes() >= MIN_BACKLOG_BYTES) {
         writePingReply();
       }
     }
@@ -189,9 +198,14 @@ final class Connection extends ByteToMessageDecoder {
     long nowNanos = transport.getRunningNanos();
     if (liveness.isExpired(nowNanos)) {
       channel.close();
-    } else if (isEstablished && liveness.maybeStartPing(nowNanos)) {
+    } else if (maybeStartPing(nowNanos)) {
       writeFrame(Frame.PING);
     }
+  }
+
+  private boolean maybeStartPing(long nowNanos) {
+    liveness.setRarePings(transport.hasRarePings());
+    return isEstablished && liveness.maybeStartPing(nowNanos);
   }
 
   private void cancelOnClose(Future<?> timer) {

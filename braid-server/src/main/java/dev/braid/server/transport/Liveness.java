@@ -11,6 +11,7 @@ final class Liveness {
   /** A write includes a ping if nothing has been received for this long. */
   static final long PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1000);
 
+  static final long RARE_PING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
   static final long UNSOLICITED_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -21,11 +22,16 @@ final class Liveness {
   /** It is raised after a late reply, because a new connection does not help a slow peer. */
   private long replyTimeoutNanos = REPLY_TIMEOUT_NANOS;
 
+  private long pingDelayNanos = PING_DELAY_NANOS;
   private long lateReplyNanos;
   private long receiveNanos;
   private long pingNanos;
   private boolean isAwaitingReply;
   private long unsolicitedReplyNanos = Clock.NEVER;
+
+  void setRarePings(boolean hasRarePings) {
+    pingDelayNanos = hasRarePings ? RARE_PING_DELAY_NANOS : PING_DELAY_NANOS;
+  }
 
   void recordReceipt(long nowNanos) {
     if (isSilent(nowNanos)) {
@@ -40,7 +46,7 @@ final class Liveness {
 
   /** Returns whether a write at {@code nowNanos} must include a ping, and then awaits the reply. */
   boolean maybeStartPing(long nowNanos) {
-    if (isAwaitingReply || nowNanos - receiveNanos < PING_DELAY_NANOS) {
+    if (isAwaitingReply || nowNanos - receiveNanos < pingDelayNanos) {
       return false;
     }
     isAwaitingReply = true;

@@ -38,6 +38,7 @@ public final class Transport {
   private final TransportCounters counters = new TransportCounters();
   private final RunningClock runningClock = new RunningClock();
   private long nextLogNanos;
+  private volatile boolean hasRarePings;
 
   /** {@code resolver} runs the blocking lookups of host names. {@code tls} is null on loopback. */
   public Transport(EventLoop loop, Executor resolver, TransportOwner owner, @Nullable NodeTls tls) {
@@ -89,6 +90,18 @@ public final class Transport {
   /** Reports each peer's traffic since the previous call. One other thread may call it. */
   public void collectTraffic(HealthProber.TrafficListener listener) {
     links.values().forEach(link -> link.collectTraffic(listener));
+  }
+
+  /**
+   * For a node that streams to many peers which answer little. Those miss its packets, and replace
+   * a silent connection from their end. Thread-safe.
+   */
+  public void setRarePings(boolean hasRarePings) {
+    this.hasRarePings = hasRarePings;
+  }
+
+  boolean hasRarePings() {
+    return hasRarePings;
   }
 
   public TransportCounters getCounters() {

@@ -21,6 +21,17 @@ class LivenessTest {
   }
 
   @Test
+  void rarePingsComeLaterButStillRevealSilence() {
+    long pingNanos = Liveness.RARE_PING_DELAY_NANOS;
+    liveness.setRarePings(true);
+    liveness.recordReceipt(0);
+
+    assertThat(liveness.maybeStartPing(pingNanos - 1)).isFalse();
+    assertThat(liveness.maybeStartPing(pingNanos)).isTrue();
+    assertThat(liveness.isSilent(pingNanos + REPLY_TIMEOUT_NANOS)).isTrue();
+  }
+
+  @Test
   void silenceCountsFromThePingAndEndsWithAnyReceipt() {
     long pingNanos = 2 * CLOSE_TIMEOUT_NANOS;
     liveness.recordReceipt(0);
