@@ -401,6 +401,7 @@ Its disk therefore reports no room. The assertion is unchanged.
 ## The scan for the last input positions
 
 A sink's first scan request now reads its last header. `SinkCatchUpTest.failNextScanRequest` let that one succeed, and so interrupted the long scan before it had begun. It now waits for the long scan's first request. Its limits are unchanged.
+`RecoveryWorkTest.ownersThatFailWithTheirSinkShareOneScan` still expects an exact count. It adds the records of that scan, which it measures in a restart of the sink alone.
 ## Positions of slots
 
 `slotWithLostEventsTakesNoRowOfALowerVersion` now restarts the owner from a checkpoint without slot positions, and keeps its assertions. Its earlier schedule is a case of

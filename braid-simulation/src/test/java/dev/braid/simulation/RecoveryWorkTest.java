@@ -26,6 +26,11 @@ class RecoveryWorkTest {
     job.runWithLoad(3 * SECOND);
     job.simulation.runFor(SECOND);
     long writtenRowCount = job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN);
+    // Alone, a sink reads only the last four offsets of its two partitions, for their positions.
+    job.restartTasks(job.sink);
+    job.simulation.runFor(SECOND);
+    long lastRecordCount = job.countPath("result records scanned by a sink");
+    assertThat(lastRecordCount).isLessThan(2 * 4);
 
     job.faults.restartTask(job.sink, 0);
     job.faults.restartTask(job.owner, 0);
@@ -34,7 +39,7 @@ class RecoveryWorkTest {
 
     assertThat(job.countPath("result records scanned by a sink"))
         .isPositive()
-        .isEqualTo(writtenRowCount);
+        .isEqualTo(writtenRowCount + 2 * lastRecordCount);
     job.assertConverges();
   }
 

@@ -507,8 +507,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       }
       return;
     }
-    transitionTo(SinkState.COMMITTING);
     batch.setInputPositions(inputPositions.encodePositions());
+    transitionTo(SinkState.COMMITTING);
     long[] startOffsets = checkedWriter.getPosition().offsets();
     checkedWriter.commitBatch(
         batch,
