@@ -101,6 +101,19 @@ class ImportTest {
   }
 
   @Test
+  void waitingJobCanBeCancelledAndResumed() {
+    submitImport(options -> {});
+    uploadOwner(job.owner);
+    job.simulation.runFor(2 * SECOND);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    JobSuccession.<JobTopology>runOperation(
+        job,
+        (coordinator, callback) -> coordinator.resumeJob(job.simulation.getTopology(), callback));
+    uploadOwners();
+    job.assertConverges();
+  }
+
+  @Test
   void importIsTheFirstBackup() {
     submitImport(options -> {});
     uploadOwners();

@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.peer.PeerTracker;
 import dev.braid.core.coordinator.report.ReportTable;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -68,6 +69,13 @@ final class UpdateOperation implements Operation<JobTopology> {
     }
     if (!job.isReadingInput()) {
       throw createCancellationError();
+    }
+    JobOrigin origin = moved.origin();
+    if (moved.awaitsStart() && origin != null && origin.kind() != JobOrigin.Kind.JOB) {
+      // The client builds the bases for the job as it was submitted.
+      throw new OperationException(
+          OperationException.Reason.CONFLICT,
+          "job '" + moved.name() + "' cannot be updated until its state is uploaded");
     }
     JobTopology updated =
         change.applyTo(update.file() == null ? moved : moved.withFile(update.file()), update);

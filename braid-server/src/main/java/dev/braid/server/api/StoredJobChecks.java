@@ -80,6 +80,11 @@ final class StoredJobChecks {
     if (statesOwnStart(job, request)) {
       return;
     }
+    if (job.origin() != null && !job.origin().importedViews().isEmpty()) {
+      throw HttpException.ofConflict(
+          "an added view would lack the totals that job '%s' has imported. To accept that, give the source start_from = 'earliest', 'latest' or a time"
+              .formatted(job.name()));
+    }
     for (AcceptedGap gap : job.repairs().gaps()) {
       if (gap.cause() == Diagnosis.Kind.TOPIC_CHANGED) {
         throw createPartialTotalsRefusal(

@@ -51,6 +51,10 @@ class ImportRoutesIT {
           400,
           "body:3: total is 'x'");
       assertThat(client.get(JOB + "/views/v/rows/a?timeout_ms=100").status()).isEqualTo(503);
+      assertReply(
+          client.put(JOB, Map.of("sql", SQL.formatted("", 250), "parameters", parameters)),
+          409,
+          "until its state is uploaded");
       RawValue rows =
           new RawValue(
               "{\"k\":\"a\",\"total\":90,\"version\":4}\n{\"k\":\"b\",\"total\":null,\"version\":1}");
@@ -67,6 +71,12 @@ class ImportRoutesIT {
               JOB, Map.of("sql", SQL.formatted(", AVG(n) AS mean", 100), "parameters", parameters)),
           409,
           "needs a COUNT");
+      String addedView = "CREATE MATERIALIZED VIEW w AS SELECT k, MAX(n) AS m FROM s GROUP BY k;";
+      assertReply(
+          client.put(
+              JOB, Map.of("sql", SQL.formatted("", 100) + addedView, "parameters", parameters)),
+          409,
+          "would lack the totals");
       String updatedSql = SQL.formatted(", SUM(n) / COUNT(*) AS mean", 250);
       assertReply(
           client.put(JOB, Map.of("sql", updatedSql, "parameters", parameters)),
