@@ -49,3 +49,10 @@ The sort keeps chunks of at most 16 MiB for each thread, in one temporary file, 
 
 The time until which a copy is usable is not the copy's time plus the retention. A lagging job needs older records, and so does the hot-key sample of a slow partition.
 The command derives the first needed offsets from the checkpoints, and a coordinator bisects for the latest timestamp that every partition had reached by then.
+
+## Checks
+
+- 100 million keys took 47.7, 52.0 and 49.0 s on four cores, with a heap of 512 MiB. 20 million took 18 to 19 s, and 1,000 took 5 to 7 s. Nothing was profiled.
+- The main job imported 5 million items under 5,000 events/s, and a worker and a coordinator were killed at the first uploaded segment. It was then copied twice to MinIO, with a worker killed during the second copy.
+  After all its nodes were killed and its store deleted, a second cluster started from the copy. The exports of both views, 5,083,735 and 49,293 rows, were identical to the first cluster's.
+- Of 98 generated variants of a CSV and a JSON Lines file, none had a misread number. Thousands separators, exponents and units are refused by line. Keys keep their spaces and control characters, because the input's keys do too.

@@ -108,7 +108,8 @@ class ImportTest {
     JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
     JobSuccession.<JobTopology>runOperation(
         job,
-        (coordinator, callback) -> coordinator.resumeJob(job.simulation.getTopology(), callback));
+        (coordinator, callback) ->
+            coordinator.getCommands().resumeJob(job.simulation.getTopology(), callback));
     uploadOwners();
     job.assertConverges();
   }

@@ -28,7 +28,8 @@ final class JsonRowReader implements RowReader {
       List<@Nullable String> texts = new ArrayList<>();
       try (JsonParser parser = JSON.createParser(line)) {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
-          throw new IllegalArgumentException("the line is not a JSON object");
+          throw new IllegalArgumentException(
+              "the line is not a JSON object; write one row on each line");
         }
         for (String name; (name = parser.nextFieldName()) != null; parser.skipChildren()) {
           if (!parser.nextToken().isScalarValue() && columns.findColumn(name) >= 0) {

@@ -71,7 +71,8 @@ interface RowReader {
     text.reset();
     String start = new String(prefix, 0, length);
     ColumnNames columns = new ColumnNames(parser);
-    return start.stripLeading().startsWith("{")
+    // A JSON array is refused as JSON, with a clearer message than as CSV.
+    return start.matches("(?s)\\s*(\\[\\s*)?\\{.*")
         ? new JsonRowReader(text, columns)
         : new CsvRowReader(text, start, columns);
   }

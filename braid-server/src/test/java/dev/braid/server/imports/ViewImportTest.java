@@ -117,6 +117,8 @@ class ViewImportTest {
         .hasMessageContaining("rows:1: in the CSV header: missing column version");
     assertThatThrownBy(() -> importRows(COUNTERS, "k,clicks,total,version,K\n"))
         .hasMessageContaining("column k occurs twice");
+    assertThatThrownBy(() -> importRows(COUNTERS, "[\n{\"k\":1}]"))
+        .hasMessageContaining("rows:1: the line is not a JSON object");
     assertThatThrownBy(() -> importRows(COUNTERS, "")).hasMessageContaining("the file is empty");
     assertThatThrownBy(
             () ->
