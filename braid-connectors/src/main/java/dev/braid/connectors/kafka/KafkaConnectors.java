@@ -138,6 +138,11 @@ public final class KafkaConnectors implements AutoCloseable {
         });
   }
 
+  /** Makes readers at the end of their partition fetch at most once in {@code intervalNanos}. */
+  public void setMinLiveFetchInterval(long intervalNanos) {
+    schedulers.values().forEach(scheduler -> scheduler.setMinLiveInterval(intervalNanos));
+  }
+
   /** Returns the threads that talk to brokers. */
   public List<Executor> listThreads() {
     return schedulers.values().stream().<Executor>map(FetchScheduler::getThread).toList();

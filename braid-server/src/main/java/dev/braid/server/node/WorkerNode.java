@@ -131,7 +131,10 @@ public final class WorkerNode {
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
     rounds =
         new WorkerRounds(
-            taskTransport, runtime.networkLoop, hostLoops.stream().map(HostLoop::loop).toList());
+            kafka,
+            taskTransport,
+            runtime.networkLoop,
+            hostLoops.stream().map(HostLoop::loop).toList());
     warmUp =
         new WorkerWarmUp(
             runtime.startLoop("warm-up"), kafka, runtime.objectStore.createReadWarmUp());
@@ -303,7 +306,8 @@ public final class WorkerNode {
 
   private void sendPacket(Endpoint destination, byte[] packet) {
     if (!destination.address().equals(runtime.info.address())) {
-      taskTransport.sendPacket(destination.address(), destination.loop(), packet);
+      taskTransport.sendPacket(
+          destination.address(), destination.loop(), packet, rounds.selectWriteDelayNanos(packet));
     } else if (!taskLoops.deliverPacket(destination.loop(), packet)) {
       taskTransport.getCounters().droppedPackets().increment();
     }

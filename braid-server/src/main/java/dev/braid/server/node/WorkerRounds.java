@@ -1,5 +1,8 @@
 package dev.braid.server.node;
 
+import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.PacketFormat;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskKind;
@@ -19,14 +22,24 @@ final class WorkerRounds {
   /** A worker with a source relays reads, which pass it twice, so its rounds are shorter. */
   private static final int SOURCE_ROUND_DIVISOR = 4;
 
+  /** Five fetches then precede each batch, and add at most a fifth of its interval to freshness. */
+  private static final int ROUNDS_PER_FETCH = 2;
+
+  private final KafkaConnectors kafka;
   private final Transport transport;
   private final EventLoop networkLoop;
   private final List<EventLoop> taskLoops;
   private final BitSet loopsWithReceivers = new BitSet();
   private final BitSet loopsWithSources = new BitSet();
   private long roundNanos;
+  private volatile long writeDelayNanos;
 
-  WorkerRounds(Transport transport, EventLoop networkLoop, List<EventLoop> taskLoops) {
+  WorkerRounds(
+      KafkaConnectors kafka,
+      Transport transport,
+      EventLoop networkLoop,
+      List<EventLoop> taskLoops) {
+    this.kafka = kafka;
     this.transport = transport;
     this.networkLoop = networkLoop;
     this.taskLoops = taskLoops;
@@ -50,8 +63,22 @@ final class WorkerRounds {
     // A worker that also receives deltas must notice a silent source itself.
     transport.setRarePings(
         roundNanos > 0 && !loopsWithSources.isEmpty() && loopsWithReceivers.isEmpty());
+    writeDelayNanos = loopsWithSources.cardinality() > 1 ? roundNanos / SOURCE_ROUND_DIVISOR : 0;
+    kafka.setMinLiveFetchInterval(ROUNDS_PER_FETCH * roundNanos);
     networkLoop.batchWakeUps(roundNanos == 0 ? Set.of() : Set.copyOf(taskLoops));
     taskLoops.get(loopIndex).batchWakeUps(roundNanos == 0 ? Set.of() : Set.of(networkLoop));
+  }
+
+  /**
+   * Returns how long {@code packet} may wait for those of other loops, whose sources send to the
+   * same peers at the same tick. Reads do not wait. Safe on any thread.
+   */
+  long selectWriteDelayNanos(byte[] packet) {
+    long delayNanos = writeDelayNanos;
+    return delayNanos == 0
+            || PacketFormat.collectTypes(packet).stream().anyMatch(MessageType::isRead)
+        ? 0
+        : delayNanos;
   }
 
   /**

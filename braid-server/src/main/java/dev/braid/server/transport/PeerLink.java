@@ -24,6 +24,10 @@ final class PeerLink {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   private static final int WRITE_BATCH_BYTES = 128 << 10;
+
+  /** A packet of this size needs several TCP segments, so sharing one would save little. */
+  private static final int MIN_UNDELAYED_BYTES = 16 << 10;
+
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 200;
 
@@ -32,6 +36,7 @@ final class PeerLink {
   private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
   private final ByteBudget queueBudget;
   private final AtomicBoolean isFlushScheduled = new AtomicBoolean();
+  private final AtomicBoolean isFlushDelayed = new AtomicBoolean();
   private final List<Connection> connections = new ArrayList<>();
   private final EchoRequests echoes = new EchoRequests();
   private final AtomicBoolean hasPackets = new AtomicBoolean();
@@ -60,13 +65,25 @@ final class PeerLink {
   }
 
   /** Queues a packet's {@code frame} from any thread, or drops it if the queue is full. */
-  void sendFrame(Frame frame) {
+  void sendFrame(Frame frame, long delayNanos) {
     hasPackets.lazySet(true);
     if (queueBudget.tryReserve(computeCostBytes(frame))) {
       queue.add(frame);
     } else {
       transport.getCounters().droppedPackets().increment();
     }
+    if (delayNanos == 0 || frame.payload().length >= MIN_UNDELAYED_BYTES) {
+      scheduleFlush();
+    } else if (isFlushDelayed.compareAndSet(false, true)) {
+      transport
+          .getLoop()
+          .getIoLoop()
+          .schedule(this::endWriteDelay, delayNanos, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void endWriteDelay() {
+    isFlushDelayed.set(false);
     scheduleFlush();
   }
 

@@ -75,11 +75,16 @@ public final class Transport {
 
   /** Sends {@code packet} from any thread without blocking. The caller does not modify it later. */
   public void sendPacket(String address, int stream, byte[] packet) {
+    sendPacket(address, stream, packet, 0);
+  }
+
+  /** A small {@code packet} waits for {@code delayNanos}, unless an earlier write includes it. */
+  public void sendPacket(String address, int stream, byte[] packet, long delayNanos) {
     if (packet.length > PacketSender.MAX_PACKET_BYTES) {
       throw new IllegalArgumentException(
           "a packet of " + packet.length + " bytes exceeds " + PacketSender.MAX_PACKET_BYTES);
     }
-    getLink(address).sendFrame(new Frame(stream, packet));
+    getLink(address).sendFrame(new Frame(stream, packet), delayNanos);
   }
 
   /** Sends an echo request from any thread. {@code onReply} runs on the transport's loop. */

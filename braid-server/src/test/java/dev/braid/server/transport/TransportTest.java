@@ -144,6 +144,26 @@ class TransportTest {
   }
 
   @Test
+  void smallPacketsWaitForTheWriteDelayOrALargePacket() throws InterruptedException {
+    // After an echo's reply, the link is connected and has no write in progress.
+    CountDownLatch reply = new CountDownLatch(1);
+    sender.transport.sendEcho(receiver.address, reply::countDown);
+    reply.await();
+    Duration delay = Duration.ofMillis(200);
+    long startNanos = System.nanoTime();
+
+    sender.transport.sendPacket(receiver.address, 2, new byte[1], delay.toNanos());
+    assertThat(receiver.received.take().stream()).isEqualTo(2);
+    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(delay.toNanos());
+
+    long longDelayNanos = Duration.ofHours(1).toNanos();
+    sender.transport.sendPacket(receiver.address, 3, new byte[1], longDelayNanos);
+    sender.transport.sendPacket(receiver.address, 4, new byte[1 << 20], longDelayNanos);
+    assertThat(receiver.received.take().stream()).isEqualTo(3);
+    assertThat(receiver.received.take().stream()).isEqualTo(4);
+  }
+
+  @Test
   void deadPeerIsReportedAndItsSuccessorIsReached() throws Exception {
     sender.sendUntilEvent(receiver, 1, receiver.received);
     receiver.close();

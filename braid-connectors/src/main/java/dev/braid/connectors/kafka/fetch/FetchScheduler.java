@@ -21,6 +21,7 @@ public final class FetchScheduler {
   private final Runnable onRelease;
   private final Map<String, Broker> brokersByAddress = new HashMap<>();
   private final TreeSet<Long> timerDeadlines = new TreeSet<>();
+  private volatile long minLiveIntervalNanos;
 
   public FetchScheduler(ClientThread thread, FetchBudget budget) {
     this.thread = thread;
@@ -30,6 +31,11 @@ public final class FetchScheduler {
 
   public ClientThread getThread() {
     return thread;
+  }
+
+  /** Sets the shortest time between two rounds of live fetches from one broker. Thread-safe. */
+  public void setMinLiveInterval(long intervalNanos) {
+    minLiveIntervalNanos = intervalNanos;
   }
 
   FetchBudget getBudget() {
@@ -73,7 +79,9 @@ public final class FetchScheduler {
     brokersByAddress.values().removeIf(broker -> broker.fetcher().isUnused());
     for (Broker broker : brokersByAddress.values()) {
       broker.fetcher().removeClosedReaders();
-      delayNanos = Math.min(delayNanos, broker.liveDispatcher().dispatchFetches(nowNanos));
+      delayNanos =
+          Math.min(
+              delayNanos, broker.liveDispatcher().dispatchFetches(nowNanos, minLiveIntervalNanos));
       catchUpRound.addBroker(broker.fetcher());
       long backlogDelayNanos = broker.fetcher().computeBacklogDelayNanos();
       if (backlogDelayNanos == 0) {

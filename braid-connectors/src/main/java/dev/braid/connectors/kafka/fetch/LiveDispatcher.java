@@ -38,12 +38,13 @@ final class LiveDispatcher {
 
   /**
    * Returns the delay until the next round, or {@code Long.MAX_VALUE} if no reader waits for it.
+   * Rounds are at least {@code minIntervalNanos} apart.
    */
-  long dispatchFetches(long nowNanos) {
+  long dispatchFetches(long nowNanos, long minIntervalNanos) {
     List<PendingFetch> pending = broker.getPendingFetches(LIVE_FETCH);
     if (!pending.isEmpty() && nowNanos - nextRoundNanos >= 0) {
       // All rounds start at the same multiples of the interval, so that threads wake once for all.
-      long intervalNanos = selectIntervalNanos(pending.size());
+      long intervalNanos = Math.max(minIntervalNanos, selectIntervalNanos(pending.size()));
       nextRoundNanos = (Math.floorDiv(nowNanos, intervalNanos) + 1) * intervalNanos;
       roundStartNanos = nowNanos;
       permitsLongPolls =
