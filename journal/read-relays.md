@@ -31,6 +31,21 @@ Two cases needed more:
 - A probe on another connection overtakes a large reply, so a slow link would get a copy of the reply every 100 ms, as in [an earlier bug](bugs/export-floods-worker-link.md).
   The delay before a change of the relay therefore doubles. Exports stay direct.
 
+## On real processes
+
+34 workers shared four cores, with C1 only and no input. Batches of 300 keys through every worker were exact, and took 40 to 73 ms at the median. The workers'
+sockets rose from 1,465 to 1,466, and from 1,425 to 1,429 in a second run. Direct reads were not run beside them. With one of four relays paused, three rounds of 30 reads
+at ten a time were exact, and took at most 505, 374 and 824 ms. The cores were saturated, and the last round probably overlapped that worker's failover.
+
+## Slow owners in the run of 272 workers
+
+On saturated machines, some owners' events took 25 to 55 s over HTTP and at most 15 s in the topic. The suspects were a queue of stale queries and the limiter. But no read
+was refused, and the driver read only with `timeout_ms=100`. An owner with a longer round trip then answers each read after its end, and P2 forbids giving that reply to
+a later read. So the driver measured when the round trip next fell below 100 ms. It now also polls with 500 ms and 2 s. This diagnosis comes from the code and the driver's log,
+and no run has confirmed it.
+
+Such a reader also adds load where it is least affordable: each of its 40 reads a second costs a slow owner a query and a probe, or two probes.
+
 ## Not measured
 
 The threshold of 32 workers is a guess: a relay adds two hops to each read, and below that size a mesh has at most 31 connections for each worker.

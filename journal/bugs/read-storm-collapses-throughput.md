@@ -11,3 +11,13 @@ work was nearly done.
 for 100 ms, and is not queued at an owner that answers other reads. Its age alone cannot show that: on a slow worker every read is old.
 
 **Test.** `ReadLimiterTest` and `ReadRetryTest`.
+
+**Measurements.** Two workers of one core and 512 MiB had 500 clients each, which obeyed `Retry-After`. The runs alternated on a busy machine.
+
+| | Thousands of rows/s | Of the same run's rate with 4 clients | Batches with unavailable keys |
+| --- | --- | --- | --- |
+| Before | 702, 510, 433 | 29, 30, 18% | 19, 40, 49% |
+| After | 1,040, 1,088, 1,066 | 67, 54, 78% | 0 |
+
+With 200 clients, one run each gave 72% before and 109% after. The target of 80% is missed at 500 clients. The likely cause, which was not profiled, is that
+each worker still receives and copies 400 refused bodies of 100 KB a second.

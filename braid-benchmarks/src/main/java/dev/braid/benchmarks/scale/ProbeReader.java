@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.scale.UniqueProbes.Channel;
 import dev.braid.cli.client.KeyResult;
 import dev.braid.cli.pollenfeed.Row;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +19,20 @@ final class ProbeReader implements AutoCloseable {
   private static final int THREAD_COUNT = 8;
   private static final int MAX_BATCH_KEY_COUNT = 2000;
 
+  private static final Duration HOT_KEY_TIMEOUT = Duration.ofMillis(500);
+
+  /**
+   * A read never gets the row of an owner whose round trip exceeds its timeout. So one more thread
+   * polls with each of these. The longer one is the default of clients.
+   */
+  private static final List<Duration> LONG_TIMEOUTS =
+      List.of(Duration.ofMillis(500), Duration.ofSeconds(2));
+
   private final UniqueProbes probes;
   private final HotKeyProbes hotKeyProbes;
   private final ReaderPool readers;
   private final ScheduledExecutorService scheduler =
-      Executors.newScheduledThreadPool(THREAD_COUNT + 1);
+      Executors.newScheduledThreadPool(THREAD_COUNT + 1 + LONG_TIMEOUTS.size());
   private final AtomicInteger firstPendingProbe = new AtomicInteger();
   private final AtomicInteger nextPage = new AtomicInteger();
 
@@ -36,10 +46,18 @@ final class ProbeReader implements AutoCloseable {
     var unusedHotKeyPolls =
         scheduler.scheduleWithFixedDelay(
             this::readHotKey, 0, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    for (Duration timeout : LONG_TIMEOUTS) {
+      var unused =
+          scheduler.scheduleWithFixedDelay(
+              () -> readPendingProbes(timeout),
+              0,
+              POLL_PERIOD_MILLIS * THREAD_COUNT,
+              TimeUnit.MILLISECONDS);
+    }
     for (long thread = 0; thread < THREAD_COUNT; thread++) {
       var unused =
           scheduler.scheduleAtFixedRate(
-              this::readPendingProbes,
+              () -> readPendingProbes(ReaderPool.READ_TIMEOUT),
               thread * POLL_PERIOD_MILLIS,
               (long) THREAD_COUNT * POLL_PERIOD_MILLIS,
               TimeUnit.MILLISECONDS);
@@ -55,12 +73,12 @@ final class ProbeReader implements AutoCloseable {
     scheduler.shutdownNow();
   }
 
-  private void readPendingProbes() {
+  private void readPendingProbes(Duration timeout) {
     List<Integer> pending = listPendingProbes();
     List<String> keys =
         pending.stream().map(probe -> probes.formatKey(probe, Channel.HTTP.view)).toList();
     long requestMillis = System.currentTimeMillis();
-    List<KeyResult> results = readSellers(keys);
+    List<KeyResult> results = readSellers(keys, timeout);
     long nowMillis = System.currentTimeMillis();
     for (int index = 0; index < results.size(); index++) {
       JsonNode row = results.get(index).row();
@@ -76,13 +94,15 @@ final class ProbeReader implements AutoCloseable {
   }
 
   private void readHotKey() {
-    for (KeyResult result : readSellers(List.of(hotKeyProbes.formatKey()))) {
+    for (KeyResult result : readSellers(List.of(hotKeyProbes.formatKey()), HOT_KEY_TIMEOUT)) {
       hotKeyProbes.recordRevenue(Row.ofResult(result).revenueCents(), System.currentTimeMillis());
     }
   }
 
-  private List<KeyResult> readSellers(List<String> keys) {
-    return keys.isEmpty() ? List.of() : readers.readRows(Channel.HTTP.view, keys).results();
+  private List<KeyResult> readSellers(List<String> keys, Duration timeout) {
+    return keys.isEmpty()
+        ? List.of()
+        : readers.readRows(Channel.HTTP.view, keys, timeout).results();
   }
 
   private List<Integer> listPendingProbes() {

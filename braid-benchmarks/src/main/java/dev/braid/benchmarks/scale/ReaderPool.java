@@ -17,7 +17,7 @@ import java.util.function.Function;
  */
 final class ReaderPool {
   /** A recovering key delays its whole batch by this, which the other keys' times then include. */
-  private static final Duration READ_TIMEOUT = Duration.ofMillis(100);
+  static final Duration READ_TIMEOUT = Duration.ofMillis(100);
 
   private static final long FAILURE_BACKOFF_MILLIS = 30_000;
 
@@ -26,7 +26,7 @@ final class ReaderPool {
 
   /** Sends one request to a worker, or throws {@link CommandException}. */
   interface RowClient {
-    List<KeyResult> getRows(View view, List<String> keys);
+    List<KeyResult> getRows(View view, List<String> keys, Duration timeout);
   }
 
   private static final class Reader {
@@ -58,15 +58,20 @@ final class ReaderPool {
         workers,
         url -> {
           BraidClient client = new BraidClient(List.of(url));
-          return (view, keys) -> client.getRows(jobName, view.getViewName(), keys, READ_TIMEOUT);
+          return (view, keys, timeout) ->
+              client.getRows(jobName, view.getViewName(), keys, timeout);
         });
   }
 
   Reply readRows(View view, List<String> keys) {
+    return readRows(view, keys, READ_TIMEOUT);
+  }
+
+  Reply readRows(View view, List<String> keys, Duration timeout) {
     Reader reader = acquireReader();
     boolean hasFailed = false;
     try {
-      return new Reply(reader.origin, reader.client.getRows(view, keys));
+      return new Reply(reader.origin, reader.client.getRows(view, keys, timeout));
     } catch (CommandException failure) {
       hasFailed = true;
       return new Reply(reader.origin, List.of());

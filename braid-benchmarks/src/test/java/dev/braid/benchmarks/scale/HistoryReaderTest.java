@@ -26,7 +26,7 @@ class HistoryReaderTest {
         new ReaderPool(
             WORKERS,
             url ->
-                (view, keys) ->
+                (view, keys, timeout) ->
                     Collections.nCopies(
                         keys.size(), new KeyResult(Json.MAPPER.nullNode(), "absent", null)));
     TrackedEvents events = new TrackedEvents(0, 1, 1);
@@ -50,7 +50,7 @@ class HistoryReaderTest {
         new ReaderPool(
             WORKERS,
             url ->
-                (view, keys) -> {
+                (view, keys, timeout) -> {
                   if (url.getHost().equals("second")) {
                     throw new CommandException("the worker has no lease");
                   }
