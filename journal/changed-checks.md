@@ -393,6 +393,12 @@ These tests were never in a release. They changed with [the timeout of 1 s](inpu
 - `topicGetsTheNewRowWhenNoTaskRemembersTheLostRecords` asserted a repeated version. As `sinkStopsWhenNoTaskRemembersTheLostRecords`, the same schedule demands a stop and no new row.
 - The schedules of lower versions remove the positions from the topic, so that they still test the comparison of versions.
 - `known/input-truncation --no-evidence` now has no sink, because the sink finds that loss. `--new-events` is the earlier schedule.
+
+## Pushed statistics
+
+- `OverviewCacheTest` asserted that an overview asks 132 workers, and 32 aggregate tasks of each. That sample is gone. `pushedStatisticsCoverEveryOwnerAndTheirAgeIsNoStaleness` demands all 38,400 owners, without a poll.
+- `FrameTest.handshakeOfAnotherVersionIsRefused` refuses versions 7 and 9 in place of 8, which is now the current one.
+
 ## Refills of the disk cache
 
 `AbandonedReadTest.closedScanRetriesNoGet` counts all GETs, and the [refill](bugs/full-disk-leaves-cache-empty.md) of its erased segments now sends some.

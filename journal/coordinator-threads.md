@@ -41,7 +41,9 @@ The second thread costs about 0.08 cores when idle, for its wake-ups.
 - A grant can now overtake the change whose version it names, and the worker then asked for a second copy. With three coordinators, the peers' grants always could.
 - After a step of 900 ms, the failure detector took the queued heartbeats as the end of an isolation, and a killed worker was noticed 5 s late. Gaps and isolation now count from a heartbeat's arrival.
 
-## What remains
+## What remained
+
+[Later work](control-budgets.md) has found the cause of the lapses, and has replaced the polls.
 
 A status takes 0.5 to 1.3 s, because it polls all workers and describes every task. `listJobs` was 40% of the control thread's samples during a start. A step of over 1 s still ends the grants, and the longest was 702 ms.
 

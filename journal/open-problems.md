@@ -220,10 +220,11 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Scale
 
-- A job's start and a rack's loss still [lapse leases](coordinator-threads.md#what-went-wrong) in the stub cluster on 4 saturated cores, perhaps because the stubs share their loops. A control step of over 1 s stops grants.
-- A status takes 0.5 to 1.4 s with 2,000 workers, because it polls them all.
-- 2,000 stub workers have not run with TLS.
-- When leases lapsed during a start, the few workers with a lease [got 997 tasks each](cheap-scale-tests.md#2000-stubs-on-four-cores). That was not checked again after starts were paced.
+- No start among 2,000 stubs has been [free of lapses](control-budgets.md#whose-lapses-they-were), because each saturated its 4 cores. Three coordinators with TLS need a run on 16 or more.
+- A control step of over 1 s [stops grants](control-budgets.md#long-steps-still-end-the-grants).
+- With 2,000 workers, the first status and an overview that is not cached take 200 to 380 ms. `braid backup` still sends each worker a request for every poll.
+- Nothing limits the bytes of the snapshots that a coordinator sends when thousands of workers ask at once.
+- `SessionHealth` takes 320 ms between heartbeats for a gap, and 600 ms for outdated, also where they are 250 ms apart.
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).

@@ -58,6 +58,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
+  private static final int MAX_STATE_BACKOFF_COUNT = 3;
   private static final int WORKERS_PER_BROADCAST_INTERVAL = 1000;
 
   private final ControlEnvironment environment;
@@ -80,6 +81,7 @@ public final class WorkerAgent {
   private long sentReportSequence;
   private long nextHeartbeatNanos;
   private long nextStateRequestNanos;
+  private int stateBackoffCount;
   private long behindSinceNanos = Clock.NEVER;
 
   private record Session(int id, MajorityLease lease, SessionTasks tasks) {}
@@ -355,7 +357,12 @@ public final class WorkerAgent {
   private void maybeRequestState(String coordinatorAddress, long availableVersion) {
     long now = environment.clock().getNanos();
     if (availableVersion > state.getVersion() && now >= nextStateRequestNanos) {
-      nextStateRequestNanos = now + environment.settings().leaseNanos() / 2;
+      nextStateRequestNanos =
+          now + ((environment.settings().leaseNanos() / 2) << stateBackoffCount);
+      if (computeBroadcastNanos() > 0) {
+        // The reply may be queued behind those to thousands of workers, and a copy adds to that.
+        stateBackoffCount = Math.min(MAX_STATE_BACKOFF_COUNT, stateBackoffCount + 1);
+      }
       messenger.sendMessage(coordinatorAddress, new StateRequest(state.getVersion()));
     }
   }
@@ -374,6 +381,7 @@ public final class WorkerAgent {
     messenger.setClusterId(state.getClusterId());
     hasNewAssignments = true;
     nextStateRequestNanos = 0;
+    stateBackoffCount = 0;
     behindSinceNanos = Clock.NEVER;
     if (!change.coordinators().isEmpty()) {
       coordinatorAddresses.retainAll(configuredAddresses);

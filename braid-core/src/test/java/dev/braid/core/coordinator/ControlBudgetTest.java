@@ -2,7 +2,12 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.Envelope;
+import dev.braid.core.placement.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The rates of heartbeats and of writes with 2,000 workers. Times are simulated. */
@@ -51,6 +56,41 @@ class ControlBudgetTest {
 
     cluster.runUntil(() -> countActiveSessions() == WORKER_COUNT + 40, 800);
     assertThat(cluster.store.stateWriteCount - writeCount).isBetween(3, 5);
+  }
+
+  @Test
+  void unansweredRequestsForTheStateBackOff() {
+    TestWorker worker = cluster.workers.get(0);
+    ClusterState state = worker.agent.getClusterState();
+    Envelope notice =
+        new Envelope(
+            state.getClusterId(),
+            cluster.getObserver().node.address(),
+            new ControlMessage.VersionNotice(state.getVersion() + 1));
+    List<Integer> requestMillis = new ArrayList<>();
+    int[] sentCount = {0};
+    cluster.network.cutLinks(
+        (sender, receiver) -> {
+          sentCount[0] += sender == worker ? 1 : 0;
+          return false;
+        });
+
+    for (int elapsedMillis = 0; elapsedMillis < 11_000; elapsedMillis += 50) {
+      sentCount[0] = 0;
+      worker.agent.handleEnvelope(notice);
+      if (sentCount[0] > 0) {
+        requestMillis.add(elapsedMillis);
+      }
+      cluster.runFor(50);
+    }
+
+    // The worker's clock drifts, so each request can wait for one more notice.
+    List<Integer> expectedIntervals = List.of(450, 900, 1_800, 3_600, 3_600);
+    assertThat(requestMillis).hasSize(1 + expectedIntervals.size());
+    for (int index = 0; index < expectedIntervals.size(); index++) {
+      assertThat(requestMillis.get(index + 1) - requestMillis.get(index))
+          .isBetween(expectedIntervals.get(index), expectedIntervals.get(index) + 50);
+    }
   }
 
   private int countActiveSessions() {
