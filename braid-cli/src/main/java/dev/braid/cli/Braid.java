@@ -1,5 +1,6 @@
 package dev.braid.cli;
 
+import dev.braid.cli.job.TopCommand;
 import dev.braid.cli.cluster.ClusterCommand;
 import dev.braid.cli.cluster.DrainCommand;
 import dev.braid.cli.demo.DemoCommand;
@@ -57,7 +58,7 @@ public final class Braid {
           StatusCommand.class,
           SqlCommand.class,
           GetCommand.class,
-          ExportCommand.class,
+          ExportCommand.class, TopCommand.class,
           TasksCommand.class,
           RestartCommand.class,
           BackupCommand.class,

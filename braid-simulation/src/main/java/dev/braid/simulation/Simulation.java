@@ -172,8 +172,7 @@ public final class Simulation {
         jobName,
         new JobPlan(
             plan.source().withTopic(plan.source().bootstrapServers(), names),
-            plan.views(),
-            plan.sinks()),
+            plan.views(), plan.sinks()).withRankings(plan.rankings()),
         submission.parallelism(),
         submission.hotKeyPolicy(),
         new InputTopic(names, submission.input().startOffsets(), null, null, List.of(), ranges),

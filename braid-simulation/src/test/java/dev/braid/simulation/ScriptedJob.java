@@ -90,6 +90,10 @@ final class ScriptedJob {
     UnaryOperator<ViewPlan> firstViewEditor = UnaryOperator.identity();
     UnaryOperator<SinkPlan> sinkEditor = UnaryOperator.identity();
     Consumer<Simulation> beforeSubmission = simulation -> {};
+
+    /** Replaces the submitted plan. The checkers know nothing of the rows of other views. */
+    UnaryOperator<JobPlan> planEditor = UnaryOperator.identity();
+
     WindowShape window;
 
     /** With windows, the owner, sink and partial tasks are those of the key in this one. */

@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import dev.braid.core.plan.RankingPlan;
 import static dev.braid.sql.JobFileException.quoteText;
 
 import dev.braid.base.runtime.PermanentFailureException;
@@ -40,6 +41,7 @@ public final class JobCompiler {
   private final Set<String> objectNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final List<ViewPlan> views = new ArrayList<>();
   private final List<SinkPlan> sinks = new ArrayList<>();
+  private final List<RankingPlan> rankings = new ArrayList<>();
   private final @Nullable FunctionLibrary library;
 
   /** By name in upper case. */
@@ -156,7 +158,7 @@ public final class JobCompiler {
     if (source == null || views.isEmpty()) {
       throw tokens.createError("a job needs a CREATE SOURCE and a CREATE MATERIALIZED VIEW");
     }
-    return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks));
+    return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks)).withRankings(rankings);
   }
 
   private void readStatement() throws JobFileException {
@@ -279,11 +281,22 @@ public final class JobCompiler {
   }
 
   private void readView(Token start) throws JobFileException {
-    checkStageCount(views.size(), "views", start);
+    
     DeclaredSource input = getSource(start);
     String name = declareName("view");
     long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
+    RankingPlan ranking = RankingClause.readRanking(name, tokens, views);
+    if (ranking != null) {
+      if (retentionMillis > 0) {
+        throw new JobFileException(
+            start, "ranking " + name + " takes no options; it follows those of its view");
+      }
+      checkStageCount(rankings.size(), "rankings", start);
+      rankings.add(ranking);
+      return;
+    }
+    checkStageCount(views.size(), "views", start);
     StoredView stored =
         storedViews.stream()
             .filter(view -> view.plan().name().equals(name))
@@ -378,6 +391,11 @@ public final class JobCompiler {
       if (name.matchesText(views.get(index).name())) {
         return index;
       }
+    }
+    if (rankings.stream().anyMatch(ranking -> name.matchesText(ranking.name()))) {
+      throw new JobFileException(
+          name.position(),
+          "ranking " + name.text() + " cannot have a sink, because its rows would be retracted");
     }
     throw new JobFileException(
         name.position(), "no view " + quoteText(name.text()) + " is created before this sink");

@@ -128,7 +128,8 @@ record Query(
             case "WINDOW" -> "; for time windows, " + WindowClause.USAGE;
             case "JOIN" ->
                 ", except as CROSS JOIN UNNEST(array) or LEFT JOIN UNNEST(array) ON TRUE";
-            default -> "";
+            case "ORDER BY", "LIMIT" -> RankingClause.formatAdvice();
+default -> "";
           };
       throw tokens.createError(clause + " is not supported" + advice);
     }

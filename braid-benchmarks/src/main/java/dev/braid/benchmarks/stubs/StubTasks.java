@@ -1,5 +1,7 @@
 package dev.braid.benchmarks.stubs;
 
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
@@ -141,6 +143,12 @@ final class StubTasks implements LocalTasks {
   @Override
   public CompletableFuture<List<ReadResult>> readRows(int loopIndex, ReadRequest request) {
     return CompletableFuture.failedFuture(HttpException.ofUnavailable("a stub worker has no rows"));
+  }
+
+  @Override
+  public CompletableFuture<TopResult> readTop(int loopIndex, TopRequest request) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("stub tasks have no rows to rank"));
   }
 
   @Override

@@ -408,6 +408,27 @@ public final class BraidClient {
             + (cursor == null ? "" : "&cursor=" + encodeSegment(cursor)));
   }
 
+  /** Reads a ranking. A null argument has the server's default. */
+  public JsonNode getTop(
+      String job, String ranking, @Nullable Integer limit, @Nullable String windowStart) {
+    return getJson(
+        formatViewPath(job, ranking)
+            + "/top"
+            + formatQuery("limit", limit, "window_start", windowStart));
+  }
+
+  /** Takes names and values in turn, and omits the parameters whose value is null. */
+  private static String formatQuery(@Nullable Object... parameters) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    for (int index = 0; index < parameters.length; index += 2) {
+      Object value = parameters[index + 1];
+      if (value != null) {
+        query.add(parameters[index] + "=" + encodeSegment(value.toString()));
+      }
+    }
+    return query.toString();
+  }
+
   /** Returns the Prometheus text of one node. */
   public String getMetrics(URI node) {
     try {

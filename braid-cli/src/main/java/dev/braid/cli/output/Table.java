@@ -34,6 +34,17 @@ public final class Table {
     return table;
   }
 
+  /** Prints the rows of a view, which all have the same fields. */
+  public static void printRows(Iterable<JsonNode> rows, PrintWriter output) {
+    if (!rows.iterator().hasNext()) {
+      output.println("No rows");
+      return;
+    }
+    List<String> fields = new ArrayList<>();
+    rows.iterator().next().fieldNames().forEachRemaining(fields::add);
+    ofObjects(rows, fields.toArray(String[]::new)).print(output);
+  }
+
   /** Adds one cell for each header. A null, in Java or in JSON, is shown as a dash. */
   public Table addRow(@Nullable Object... cells) {
     if (cells.length != columnWidths.length) {

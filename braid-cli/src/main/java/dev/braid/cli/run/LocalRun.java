@@ -66,9 +66,14 @@ final class LocalRun implements Closeable {
   }
 
   void printResults(PrintWriter output, PrintWriter errors) throws IOException {
+    List<RankingPrinter> rankings =
+        plan.rankings().stream()
+            .map(each -> new RankingPrinter(each, plan.views().get(plan.findViewIndex(each.view()))))
+            .toList();
     for (ViewTotals rows : totals) {
-      rows.printRows(output);
+      rows.printRows(output, rankings);
     }
+    rankings.forEach(ranking -> ranking.printRows(output));
     output.flush();
     summary.printReport(plan, errors);
   }

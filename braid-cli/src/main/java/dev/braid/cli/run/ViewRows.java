@@ -1,5 +1,6 @@
 package dev.braid.cli.run;
 
+import dev.braid.core.read.ReadResult;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
@@ -97,13 +98,23 @@ final class ViewRows {
     EntryCodec.readEntries(new ByteReader(entries), layout, this::mergeDelta);
   }
 
-  void writeFields(int row, RowFormatter formatter, ByteWriter json) {
+  byte[] copyKey(int row) {
+    int start = table.getKeyOffset(row);
+    return Arrays.copyOfRange(table.getKeyArray(), start, start + table.getKeyLength(row));
+  }
+
+  ReadResult readResult(int row) {
     int start = table.getValueOffset(row);
     long[] words = Arrays.copyOfRange(table.getWords(), start, start + layout.getWidth());
     byte[][] blobs = readBlobs(row);
     layout.computeResults(blobs);
+    return new ReadResult(ReadResult.Status.OK, words, blobs, 0, 0);
+  }
+
+  void writeFields(int row, RowFormatter formatter, ByteWriter json) {
+    ReadResult result = readResult(row);
     formatter.writeFields(
-        table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row), words, blobs, json);
+        table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row), result.row(), result.blobs(), json);
   }
 
   void clear() {

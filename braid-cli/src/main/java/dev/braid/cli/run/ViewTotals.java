@@ -1,5 +1,6 @@
 package dev.braid.cli.run;
 
+import java.util.function.Consumer;
 import dev.braid.core.plan.ViewPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -62,13 +63,16 @@ final class ViewTotals implements Closeable {
   }
 
   /** Prints the rows in the order of their encoded keys, once no thread adds to them. */
-  void printRows(PrintWriter output) throws IOException {
-    RowPrinter printer = new RowPrinter(view, output);
+  void printRows(PrintWriter output, List<RankingPrinter> rankings) throws IOException {
+    Consumer<List<RowReference>> consumer = new RowPrinter(view, output)::printRows;
+    for (RankingPrinter ranking : rankings) {
+      consumer = ranking.ranksView(view) ? consumer.andThen(ranking::addRows) : consumer;
+    }
     if (spills.isEmpty()) {
-      printer.printRows(sortRows());
+      consumer.accept(sortRows());
     } else {
       spillRows();
-      spills.mergeFiles(printer::printRows);
+      spills.mergeFiles(consumer);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.core.rank.CandidateServer;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
@@ -54,6 +55,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final LostInputBarrier lostInput;
   private final Checkpointer checkpointer;
   private final PageServer pages;
+  private final CandidateServer candidates;
 
   private final CompleteThroughTimes completeThrough;
 
@@ -96,6 +98,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.snapshots =
         new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
+    this.candidates = new CandidateServer(context, plan.views().get(view), ownedRows);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
     slots.restoreFrom(metadata.slots());
     deltas.recordSlotPositions(metadata.slotPositions());
@@ -160,6 +163,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case ROW_FRAME -> partials.handleFrame(message);
       case ROW_STATUS -> handleSinkStatus(message);
       case VERSION_QUERY -> lostInput.handleVersionQuery(message, this::queueRow);
+      case CANDIDATE_QUERY -> candidates.handleQuery(message);
       case PAGE_QUERY -> pages.handleQuery(message, context.getNanos());
       case READ_QUERY ->
           ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
@@ -179,7 +183,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public void handlePlacement() {
     deltas.handlePlacement();
-    slots.applyResets(context.getTopology().repairs());
+    candidates.handlePlacement();
+    if (slots.applyResets(context.getTopology().repairs())) {
+      candidates.discardCandidates();
+    }
     partialInput.handlePlacement();
     Arrays.stream(outputs).forEach(SinkOutput::adoptCommitInterval);
     if (lacksSinkOutput()) {
@@ -214,10 +221,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       completeThrough.startPublishing(nowNanos);
       deadline = Math.min(deadline, lostInput.step(nowNanos));
     }
-    if (pages.hasQueries()
-        && isPublishingAllKeys()
-        && lostInput.permitsReads()
-        && !completeThrough.isPending(completeThrough.getTaskMillis())
+    if (candidates.hasRankings() && isPublishing()) {
+      deadline =
+          Math.min(
+              deadline, candidates.step(nowNanos, mayReadAllKeys(), completeThrough.getTaskMillis()));
+    }
+    if (pages.hasQueries() && mayReadAllKeys()
         && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
     }
@@ -393,6 +402,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
   }
 
+  private boolean mayReadAllKeys() {
+    return isPublishingAllKeys()
+        && lostInput.permitsReads()
+        && !completeThrough.isPending(completeThrough.getTaskMillis());
+  }
+
   private boolean isDeliveringRows() {
     return !isPublishingAllKeys()
         || !partialInput.hasAllSplitEvents()
@@ -427,6 +442,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   private void queueRow(int row, byte[] key, int offset, int length) {
+    candidates.handleChange(key, offset, length);
     for (SinkOutput output : outputs) {
       output.addChangedRow(row, key, offset, length);
     }

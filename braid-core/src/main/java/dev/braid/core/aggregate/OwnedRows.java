@@ -1,5 +1,7 @@
 package dev.braid.core.aggregate;
 
+import dev.braid.core.rank.CandidateServer;
+import dev.braid.core.record.WindowKey;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
@@ -23,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
-final class OwnedRows implements PageServer.Rows {
+final class OwnedRows implements CandidateServer.Rows {
   /** Learns of each row that a delta has changed. The key is valid during the call only. */
   interface ChangeListener {
     void handleChange(int row, byte[] key, int offset, int length);
@@ -210,6 +212,31 @@ final class OwnedRows implements PageServer.Rows {
       }
     }
     return result;
+  }
+
+  @Override
+  public @Nullable ReadResult loadRow(byte[] key) {
+    if (isExpired(key, key.length)) {
+      return ReadResult.EXPIRED;
+    }
+    int row = table.acquireRow(key, 0, key.length);
+    if (!table.readRow(row, rowBuffer)) {
+      return null;
+    }
+    table.readBlobs(row, blobBuffer);
+    return completeRow(key, rowBuffer, blobBuffer, 0);
+  }
+
+  @Override
+  public @Nullable ReadResult findWindowRefusal(long startMillis) {
+    return expiry == null ? null : expiry.findRefusal(WindowKey.encodeStart(startMillis));
+  }
+
+  @Override
+  public long limitCompleteThrough(long startMillis, long completeThroughMillis) {
+    return expiry == null
+        ? completeThroughMillis
+        : expiry.limitCompleteThrough(WindowKey.encodeStart(startMillis), completeThroughMillis);
   }
 
   /** Merges the key's slots into its own aggregate. */

@@ -35,7 +35,15 @@ public enum MessageType {
   /** Sink to owner: a {@link VersionQuery}. */
   VERSION_QUERY(18),
   /** Owner to sink: a {@link VersionReply}. */
-  VERSION_REPLY(19);
+  VERSION_REPLY(19),
+  /** Any event loop to a ranker's loop: the first keys of a ranking. */
+  TOP_QUERY(30),
+  /** The ranker to the event loop that asked. */
+  TOP_REPLY(31),
+  /** A ranker to an owner: its first keys of a ranking. */
+  CANDIDATE_QUERY(32),
+  /** An owner to the ranker that asked. */
+  CANDIDATE_REPLY(33);
 
   private static final MessageType[] TYPES = values();
 
@@ -55,7 +63,7 @@ public enum MessageType {
     return isRowQuery()
         || this == READ_REPLY
         || this == PAGE_QUERY
-        || this == PAGE_REPLY
+        || this == PAGE_REPLY || this == TOP_QUERY || this == TOP_REPLY
         || this == READ_PROBE
         || this == READ_PROBE_REPLY;
   }

@@ -99,7 +99,7 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
         new JobPlan(
             plan.source(),
             concatenateLists(plan.views(), addedViews),
-            concatenateLists(plan.sinks(), addedSinks)),
+            concatenateLists(plan.sinks(), addedSinks)).withRankings(plan.rankings()),
         grown.input().startOffsets(),
         concatenateLists(job.results(), addedResults),
         concatenateLists(grown.addedGroups(), addedGroups));

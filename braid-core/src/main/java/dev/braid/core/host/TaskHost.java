@@ -1,5 +1,9 @@
 package dev.braid.core.host;
 
+import dev.braid.core.rank.Ranker;
+import dev.braid.core.rank.TopReader;
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
@@ -52,6 +56,8 @@ public final class TaskHost {
   private final ReadRouter reads;
   private final ReadRelay relay;
   private final PageRouter pages;
+  private final TopReader topReads;
+  private final Ranker ranker;
   private final Int2ObjectOpenHashMap<JobPlacement> jobs = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -97,6 +103,9 @@ public final class TaskHost {
             environment.settings().maxDirectReadWorkerCount());
     this.relay = new ReadRelay(environment.endpoint(), environment.network());
     this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);
+    this.topReads =
+        new TopReader(environment.clock(), environment.random(), outbox, jobs::get, this::read);
+    this.ranker = new Ranker(environment.clock(), environment.random(), outbox, jobs::get);
   }
 
   /** Stops the epochs that {@code assignment} does not list, then starts its new ones. */
@@ -187,6 +196,7 @@ public final class TaskHost {
     deadline = Math.min(deadline, reads.step(nowNanos));
     deadline = Math.min(deadline, pages.step(nowNanos));
     deadline = Math.min(deadline, relayNanos);
+    deadline = Math.min(deadline, Math.min(topReads.step(nowNanos), ranker.step(nowNanos)));
     if (!outbox.isEmpty()) {
       if (hasLease()) {
         outbox.flush(environment.network());
@@ -212,6 +222,11 @@ public final class TaskHost {
    */
   public void readPage(PageRequest request, Consumer<Optional<PageResult>> onResult) {
     pages.startRead(request, onResult);
+  }
+
+  /** Reads a ranking of any job. {@code onResult} always runs. */
+  public void readTop(TopRequest request, Consumer<TopResult> onResult) {
+    topReads.startRead(request, onResult);
   }
 
   /**
@@ -250,6 +265,7 @@ public final class TaskHost {
     stopAllTasks();
     reads.close();
     pages.close();
+    topReads.close();
   }
 
   private JobRunners getJobRunners(long key) {
@@ -298,6 +314,12 @@ public final class TaskHost {
       reads.handleReply(message);
     } else if (type == MessageType.PAGE_REPLY) {
       pages.handleReply(message);
+    } else if (type == MessageType.TOP_QUERY) {
+      ranker.handleQuery(message);
+    } else if (type == MessageType.CANDIDATE_REPLY) {
+      ranker.handleReport(message);
+    } else if (type == MessageType.TOP_REPLY) {
+      topReads.handleReply(message);
     } else if (type == MessageType.READ_PROBE) {
       ReadServer.answerProbe(outbox, message);
     } else if (type == MessageType.READ_PROBE_REPLY) {

@@ -308,6 +308,12 @@ public record JobTopology(
         file);
   }
 
+  /** Rankings have no state, so every submission of the job replaces them. */
+  public JobTopology withRankingsOf(JobPlan submitted) {
+    return withStages(
+        plan.withRankings(submitted.rankings()), input.startOffsets(), results, addedGroups);
+  }
+
   public JobTopology withRuleSwitches(RuleSwitches newSwitches) {
     return new JobTopology(
         id,

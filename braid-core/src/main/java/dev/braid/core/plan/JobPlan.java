@@ -15,13 +15,29 @@ public record JobPlan(
     SourcePlan source,
     List<ViewPlan> views,
     List<SinkPlan> sinks,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> checkedViews) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> checkedViews,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RankingPlan> rankings) {
   public JobPlan {
     checkedViews = Objects.requireNonNullElse(checkedViews, List.of());
+    rankings = Objects.requireNonNullElse(rankings, List.of());
+  }
+
+  public JobPlan(
+      SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks, List<ViewPlan> checkedViews) {
+    this(source, views, sinks, checkedViews, List.of());
   }
 
   public JobPlan(SourcePlan source, List<ViewPlan> views, List<SinkPlan> sinks) {
     this(source, views, sinks, List.of());
+  }
+
+  public JobPlan withRankings(List<RankingPlan> newRankings) {
+    return new JobPlan(source, views, sinks, checkedViews, List.copyOf(newRankings));
+  }
+
+  /** Returns the index of the view with this exact name, or -1. */
+  public int findViewIndex(String name) {
+    return views.stream().map(ViewPlan::name).toList().indexOf(name);
   }
 
   /**

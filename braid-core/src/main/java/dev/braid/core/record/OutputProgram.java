@@ -55,6 +55,11 @@ final class OutputProgram {
     program.evaluateExpressions();
   }
 
+  /** Returns the last row's value of the computed output column at {@code index}. */
+  Value getResult(int index) {
+    return results[index];
+  }
+
   /** Writes the JSON of the output column at {@code index}, which is {@code column}. */
   void writeColumn(int index, OutputColumn.Computed column, ByteWriter json) {
     Value value = results[index];

@@ -62,4 +62,11 @@ public final class WindowKey {
       key.writeByte(']');
     }
   }
+
+  /** Returns the key that the window has in a view with no other grouping column. */
+  public static byte[] encodeStart(long startMillis) {
+    ByteWriter key = new ByteWriter();
+    writeSuffix(startMillis, /* isArray= */ false, key);
+    return key.toByteArray();
+  }
 }

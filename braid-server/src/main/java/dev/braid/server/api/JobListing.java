@@ -1,5 +1,7 @@
 package dev.braid.server.api;
 
+import dev.braid.core.plan.RankingPlan;
+import java.util.stream.Stream;
 import dev.braid.core.coordinator.JobStatus;
 import java.util.List;
 
@@ -10,7 +12,10 @@ record JobListing(List<Entry> jobs) {
       return new Entry(
           job.topology().name(),
           delivery.formatState(job.state()),
-          Labels.listViewNames(job.topology()));
+          Stream.concat(
+                  Labels.listViewNames(job.topology()).stream(),
+                  job.topology().plan().rankings().stream().map(RankingPlan::name))
+              .toList());
     }
   }
 }

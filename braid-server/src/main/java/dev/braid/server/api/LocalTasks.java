@@ -1,5 +1,7 @@
 package dev.braid.server.api;
 
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.read.PageRequest;
@@ -22,6 +24,9 @@ public interface LocalTasks {
 
   /** Like {@link #readRows}, for a page. The result is empty after the request's timeout. */
   CompletableFuture<Optional<PageResult>> readPage(int loopIndex, PageRequest request);
+
+  /** Like {@link #readRows}, for a ranking. */
+  CompletableFuture<TopResult> readTop(int loopIndex, TopRequest request);
 
   /** Completes with false if the task does not run on this worker. */
   CompletableFuture<Boolean> restartTask(int jobId, TaskId task, long holdNanos);

@@ -132,6 +132,7 @@ final class RowRoutes {
     router.addRoute(Routes.GET_WINDOWS, request -> resolveView(request, this::getWindows));
     router.addRoute(Routes.GET_KEYLESS_WINDOWS, request -> resolveView(request, this::getWindows));
     router.addRoute(Routes.EXPORT_ROWS, request -> resolveView(request, this::exportRows));
+    router.addRoute(Routes.GET_TOP, request -> resolveView(request, this::getTop));
     router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
   }
 
@@ -191,9 +192,10 @@ final class RowRoutes {
       return null;
     }
     JobTopology job = placement.getTopology();
+    String viewName = TopRead.resolveViewName(job.plan(), request);
     for (int view = 0; view < job.plan().views().size(); view++) {
       ViewPlan plan = job.plan().views().get(view);
-      if (plan.name().equals(request.getSegment(Routes.VIEW))) {
+      if (plan.name().equals(viewName)) {
         return new ViewRequest(
             request, job, view, codecsByLoop.get(request.loopIndex()).getCodec(plan), waitedMillis);
       }
@@ -293,6 +295,12 @@ final class RowRoutes {
     long timeoutMillis = getTimeoutMillis(request.http()) - request.waitedMillis();
     return new ExportPage(tasks, request.http(), request.job(), request.view(), request.codec())
         .readRows(limiter, Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
+  }
+
+  private CompletableFuture<Response> getTop(ViewRequest request) {
+    long timeoutMillis = getTimeoutMillis(request.http()) - request.waitedMillis();
+    return new TopRead(request.http(), request.job(), request.codec())
+        .readRows(tasks, limiter, Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
   }
 
   private CompletableFuture<Response> getPath(ViewRequest request) {

@@ -95,7 +95,7 @@ record SubmitRequest(
     if (startMillis == SourcePlan.STATED_EARLIEST) {
       plan =
           new JobPlan(
-              plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks());
+              plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks()).withRankings(plan.rankings());
     }
     return new SubmitRequest(
         name,

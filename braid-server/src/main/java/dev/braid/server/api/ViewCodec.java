@@ -92,6 +92,26 @@ final class ViewCodec {
     json.writeByte('}');
   }
 
+  /** Appends the field {@code rows} to an open object. */
+  void writeRows(List<byte[]> keys, List<ReadResult> rows, ByteWriter json) {
+    writeRaw("\"rows\":[", json);
+    for (int index = 0; index < keys.size(); index++) {
+      if (index > 0) {
+        json.writeByte(',');
+      }
+      writeRow(keys.get(index), rows.get(index), json);
+    }
+    json.writeByte(']');
+  }
+
+  /** Appends the window's bounds, each with a comma after it, if {@code startMillis} is not null. */
+  void writeWindowBounds(@Nullable Long startMillis, ByteWriter json) {
+    if (startMillis != null && window != null) {
+      long endMillis = startMillis + window.sizeMillis();
+      writeRaw("\"window_start\":" + startMillis + ",\"window_end\":" + endMillis + ",", json);
+    }
+  }
+
   /** Appends the fields {@code status} and, if there is one, {@code row} to an open object. */
   void writeStatusAndRow(byte[] key, ReadResult result, ByteWriter json) {
     switch (result.status()) {
@@ -113,7 +133,7 @@ final class ViewCodec {
     json.writeBytes(text, 0, text.length);
   }
 
-  private static void checkWindowStart(WindowPlan window, @Nullable String text) {
+  static void checkWindowStart(WindowPlan window, @Nullable String text) {
     if (text == null) {
       throw HttpException.ofBadRequest("window_start must not be null");
     }

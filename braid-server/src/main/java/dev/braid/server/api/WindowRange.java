@@ -31,7 +31,7 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
     return new WindowRange(
         view,
         plan,
-        plan.findLatestStart(until == null ? nowMillis : parseTime(until)),
+        plan.findLatestStart(until == null ? nowMillis : parseTime("until", until)),
         (int) windowCount);
   }
 
@@ -79,7 +79,28 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
     }
   }
 
-  private static long parseTime(String text) {
+  /**
+   * Returns the start of the one window that the parameter {@code window_start} selects, or null if
+   * the view has no windows. The default is the oldest window that contains {@code nowMillis}.
+   */
+  static @Nullable Long parseWindowStart(ViewPlan view, Request request, long nowMillis) {
+    String text = request.findParameter("window_start");
+    WindowPlan plan = view.window();
+    if (plan == null) {
+      if (text != null) {
+        throw HttpException.ofBadRequest("view " + view.name() + " has no windows");
+      }
+      return null;
+    }
+    if (text == null) {
+      return plan.findLatestStart(nowMillis) - plan.sizeMillis() + plan.slideMillis();
+    }
+    long startMillis = parseTime("window_start", text);
+    ViewCodec.checkWindowStart(plan, Long.toString(startMillis));
+    return startMillis;
+  }
+
+  private static long parseTime(String name, String text) {
     byte[] bytes = text.getBytes(UTF_8);
     long millis =
         text.matches("-?[0-9]{1,18}")
@@ -87,8 +108,7 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
             : TimestampParser.parseEpochMillis(bytes, 0, bytes.length);
     if (millis == TimestampParser.INVALID || !WindowKey.isValidTime(millis)) {
       throw HttpException.ofBadRequest(
-          "until must be epoch milliseconds or ISO 8601 in the years 1 to 9999, but is '%.64s'"
-              .formatted(text));
+          "%s must be epoch milliseconds or ISO 8601 in the years 1 to 9999, but is '%.64s'".formatted(name, text));
     }
     return millis;
   }

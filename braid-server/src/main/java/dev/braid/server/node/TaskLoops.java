@@ -1,5 +1,7 @@
 package dev.braid.server.node;
 
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
@@ -92,6 +94,14 @@ record TaskLoops(List<HostLoop> hostLoops) implements LocalTasks {
     CompletableFuture<Optional<PageResult>> result = new CompletableFuture<>();
     HostLoop target = hostLoops.get(loopIndex);
     target.loop().executeWithPriority(() -> target.host().readPage(request, result::complete));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<TopResult> readTop(int loopIndex, TopRequest request) {
+    CompletableFuture<TopResult> result = new CompletableFuture<>();
+    HostLoop target = hostLoops.get(loopIndex);
+    target.loop().executeWithPriority(() -> target.host().readTop(request, result::complete));
     return result;
   }
 

@@ -1,0 +1,47 @@
+package dev.braid.core.rank;
+
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import dev.braid.core.record.RankedKey;
+import java.util.ArrayList;
+import java.util.List;
+/**
+ * The answer to a {@link RankQuery}. In a reply it follows the query's id.
+ *
+ * @param keys best first
+ * @param hasMoreKeys whether there may be further keys, which are all worse
+ * @param rankedThroughMillis every key was compared with a value that includes all events
+ *     acknowledged before this time; zero while unknown
+ */
+record KeyRanking(
+    TopResult.Status status, List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
+  static final KeyRanking EXPIRED = new KeyRanking(TopResult.Status.EXPIRED, List.of(), false, 0);
+
+  static KeyRanking ofKeys(List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
+    return keys.stream().mapToLong(entry -> entry.key().length).sum() > TopResult.MAX_KEY_BYTES
+        ? new KeyRanking(TopResult.Status.OVERSIZED, List.of(), false, 0)
+        : new KeyRanking(TopResult.Status.OK, keys, hasMoreKeys, rankedThroughMillis);
+  }
+
+  static KeyRanking readFrom(ByteReader reader) {
+    int statusIndex = reader.readVarInt();
+    if (statusIndex < 0 || statusIndex >= TopResult.Status.values().length) {
+      throw new FormatException("a key ranking has the unknown status " + statusIndex);
+    }
+    List<RankedKey> keys = new ArrayList<>();
+    for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+      keys.add(RankedKey.readFrom(reader));
+    }
+    return new KeyRanking(
+        TopResult.Status.values()[statusIndex], keys, reader.readBoolean(), reader.readVarLong());
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarLong(List.of(TopResult.Status.values()).indexOf(status));
+    writer.writeVarLong(keys.size());
+    keys.forEach(entry -> entry.writeTo(writer));
+    writer.writeBoolean(hasMoreKeys);
+    writer.writeVarLong(rankedThroughMillis);
+  }
+}
