@@ -144,6 +144,64 @@ paths:
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/views/{view}/top:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+    get:
+      operationId: getTop
+      summary: Read a ranking
+      parameters:
+        - { name: limit, in: query, description: At most the ranking's LIMIT., schema: { type: integer, minimum: 1, maximum: 1000 } }
+        - { name: window_start, in: query, description: Epoch milliseconds or ISO 8601. The default is the oldest window that contains the present., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: The rows, best first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, ranked_through]
+                properties:
+                  window_start: { type: integer }
+                  window_end: { type: integer }
+                  rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+                  ranked_through: { type: [string, "null"] }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/views/{view}/prefix/{key}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - $ref: "#/components/parameters/view"
+      - $ref: "#/components/parameters/key"
+    get:
+      operationId: getPrefix
+      summary: List or rank the rows of a distributed view that share a prefix
+      parameters:
+        - { name: order_by, in: query, description: A numeric output column., schema: { type: string } }
+        - { name: ascending, in: query, schema: { type: boolean, default: false } }
+        - { name: limit, in: query, description: At most 1000 with `order_by`., schema: { type: integer, minimum: 1, maximum: 10000 } }
+        - { name: cursor, in: query, description: The previous page's `next_cursor`., schema: { type: string } }
+        - { name: window_start, in: query, description: Epoch milliseconds or ISO 8601. The default is the oldest window that contains the present., schema: { type: string } }
+        - $ref: "#/components/parameters/timeout_ms"
+      responses:
+        "200":
+          description: The ranked rows, or without `order_by` a page with `next_cursor`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows]
+                properties:
+                  window_start: { type: integer }
+                  window_end: { type: integer }
+                  rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+                  next_cursor: { type: [string, "null"] }
+        "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/views/{view}/paths/{key}:
     parameters:
       - $ref: "#/components/parameters/job"

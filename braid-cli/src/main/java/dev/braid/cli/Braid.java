@@ -1,6 +1,5 @@
 package dev.braid.cli;
 
-import dev.braid.cli.job.TopCommand;
 import dev.braid.cli.cluster.ClusterCommand;
 import dev.braid.cli.cluster.DrainCommand;
 import dev.braid.cli.demo.DemoCommand;
@@ -8,12 +7,14 @@ import dev.braid.cli.job.BackupCommand;
 import dev.braid.cli.job.CancelCommand;
 import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
+import dev.braid.cli.job.ListCommand;
 import dev.braid.cli.job.RepairCommand;
 import dev.braid.cli.job.RestartCommand;
 import dev.braid.cli.job.SqlCommand;
 import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
 import dev.braid.cli.job.TasksCommand;
+import dev.braid.cli.job.TopCommand;
 import dev.braid.cli.load.LoadCommand;
 import dev.braid.cli.node.CaCertificateCommand;
 import dev.braid.cli.node.CoordinatorCommand;
@@ -58,7 +59,9 @@ public final class Braid {
           StatusCommand.class,
           SqlCommand.class,
           GetCommand.class,
-          ExportCommand.class, TopCommand.class,
+          ExportCommand.class,
+          TopCommand.class,
+          ListCommand.class,
           TasksCommand.class,
           RestartCommand.class,
           BackupCommand.class,

@@ -171,8 +171,10 @@ public final class Simulation {
     return new JobSubmission(
         jobName,
         new JobPlan(
-            plan.source().withTopic(plan.source().bootstrapServers(), names),
-            plan.views(), plan.sinks()).withRankings(plan.rankings()),
+                plan.source().withTopic(plan.source().bootstrapServers(), names),
+                plan.views(),
+                plan.sinks())
+            .withRankings(plan.rankings()),
         submission.parallelism(),
         submission.hotKeyPolicy(),
         new InputTopic(names, submission.input().startOffsets(), null, null, List.of(), ranges),

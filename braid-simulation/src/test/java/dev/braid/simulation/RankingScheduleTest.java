@@ -1,10 +1,16 @@
 package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.rank.TopRequest;
 import dev.braid.core.rank.TopResult;
+import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
 import java.util.HashMap;
 import java.util.List;
@@ -17,10 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
-import static dev.braid.simulation.runtime.Scheduler.SECOND;
-
 
 /** Rankings with refunds, a hot key, windows and faults, against sums of the input. */
 class RankingScheduleTest {
@@ -145,7 +147,10 @@ class RankingScheduleTest {
 
   @Test
   void expiredWindowIsNotEmpty() {
-    job = new SalesJob(WINDOWED_SELLERS.formatted("WITH (retention = '2 seconds')") + RANKING);
+    job =
+        new SalesJob(
+            WINDOWED_SELLERS.formatted("WITH (retention = '2 seconds')") + RANKING,
+            options -> options.window = new WindowShape(1_000, 1, 2_000));
     long startMillis = job.getWallMillis() / 1_000 * 1_000;
     job.appendSale("s1", "item", 5, startMillis);
     waitUntilExact(startMillis);
@@ -166,7 +171,8 @@ class RankingScheduleTest {
     job =
         new SalesJob(
             SELLERS + RANKING,
-            options -> options.store = new StoreSettings(memoryBytes, 2048, 128, 100 * MILLISECOND));
+            options ->
+                options.store = new StoreSettings(memoryBytes, 2048, 128, 100 * MILLISECOND));
     Random random = new Random(seed);
     Map<String, Long> versions = new HashMap<>();
     int checkedCount = 0;
@@ -200,7 +206,8 @@ class RankingScheduleTest {
     assertThat(rows).isSortedAccordingTo(Map.Entry.<String, Long>comparingByValue().reversed());
     for (int index = 0; index < rows.size(); index++) {
       long version = result.rows().get(index).row()[RowLayout.VERSION];
-      assertThat(version).isGreaterThanOrEqualTo(versions.getOrDefault(rows.get(index).getKey(), 0L));
+      assertThat(version)
+          .isGreaterThanOrEqualTo(versions.getOrDefault(rows.get(index).getKey(), 0L));
       versions.put(rows.get(index).getKey(), version);
     }
     Set<String> members = rows.stream().map(Map.Entry::getKey).collect(Collectors.toSet());

@@ -1,4 +1,8 @@
 package dev.braid.simulation;
+
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.JobTopology;
@@ -24,10 +28,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
-import static dev.braid.simulation.runtime.Scheduler.SECOND;
-
 
 /** A simulated job on payments and refunds, with its input as a list from which tests compute. */
 final class SalesJob {
@@ -90,7 +90,8 @@ final class SalesJob {
   List<Map.Entry<String, Long>> sumSales(Predicate<Sale> filter, Function<Sale, String> keyGetter) {
     return sales.stream()
         .filter(filter)
-        .collect(Collectors.groupingBy(keyGetter, TreeMap::new, Collectors.summingLong(Sale::cents)))
+        .collect(
+            Collectors.groupingBy(keyGetter, TreeMap::new, Collectors.summingLong(Sale::cents)))
         .entrySet()
         .stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
@@ -99,7 +100,8 @@ final class SalesJob {
   }
 
   /** Returns each row's grouping column at {@code keyColumn}, with its output {@code revenue}. */
-  List<Map.Entry<String, Long>> decodeRows(List<byte[]> keys, List<ReadResult> rows, int keyColumn) {
+  List<Map.Entry<String, Long>> decodeRows(
+      List<byte[]> keys, List<ReadResult> rows, int keyColumn) {
     ViewPlan view = simulation.getTopology().plan().views().get(0);
     int word =
         view.outputColumns().stream()

@@ -1,6 +1,5 @@
 package dev.braid.sql;
 
-import dev.braid.core.plan.RankingPlan;
 import static dev.braid.sql.JobFileException.quoteText;
 
 import dev.braid.base.runtime.PermanentFailureException;
@@ -8,6 +7,7 @@ import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.function.FunctionReference;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RankingPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.TimestampUnit;
@@ -158,7 +158,8 @@ public final class JobCompiler {
     if (source == null || views.isEmpty()) {
       throw tokens.createError("a job needs a CREATE SOURCE and a CREATE MATERIALIZED VIEW");
     }
-    return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks)).withRankings(rankings);
+    return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks))
+        .withRankings(rankings);
   }
 
   private void readStatement() throws JobFileException {
@@ -281,14 +282,15 @@ public final class JobCompiler {
   }
 
   private void readView(Token start) throws JobFileException {
-    
+
     DeclaredSource input = getSource(start);
     String name = declareName("view");
+    DistributionClause distribution = DistributionClause.readClause(tokens);
     long retentionMillis = WindowClause.readRetention(tokens, parameters);
     tokens.expectKeyword("AS");
     RankingPlan ranking = RankingClause.readRanking(name, tokens, views);
     if (ranking != null) {
-      if (retentionMillis > 0) {
+      if (retentionMillis > 0 || distribution != null) {
         throw new JobFileException(
             start, "ranking " + name + " takes no options; it follows those of its view");
       }
@@ -311,14 +313,15 @@ public final class JobCompiler {
                 stored.source().timestampUnit(),
                 new TimeZones(stored.plan()));
     try {
-      views.add(
+      ViewPlan view =
           ViewPlanner.planView(
               name,
               Query.readQuery(tokens, retentionMillis),
               input,
               parameters,
               loadFunctions(stored, start),
-              dialect));
+              dialect);
+      views.add(distribution == null ? view : distribution.applyTo(view));
     } catch (StackOverflowError error) {
       throw createComplexityError(name, start);
     }

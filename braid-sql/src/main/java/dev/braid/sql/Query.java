@@ -129,7 +129,7 @@ record Query(
             case "JOIN" ->
                 ", except as CROSS JOIN UNNEST(array) or LEFT JOIN UNNEST(array) ON TRUE";
             case "ORDER BY", "LIMIT" -> RankingClause.formatAdvice();
-default -> "";
+            default -> "";
           };
       throw tokens.createError(clause + " is not supported" + advice);
     }

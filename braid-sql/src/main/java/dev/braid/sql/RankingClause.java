@@ -6,6 +6,7 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The query {@code SELECT * FROM view ORDER BY column [ASC | DESC] LIMIT count}. */
 final class RankingClause {
   private static final String USAGE =
@@ -21,7 +22,9 @@ final class RankingClause {
     return "; for the top rows of another view, " + USAGE;
   }
 
-  /** Reads the query, or returns null if the next tokens do not select all of one of {@code views}. */
+  /**
+   * Reads the query, or returns null if the next tokens do not select all of one of {@code views}.
+   */
   static @Nullable RankingPlan readRanking(String name, TokenCursor tokens, List<ViewPlan> views)
       throws JobFileException {
     TokenCursor lookahead = tokens.copyAt(tokens.getIndex());

@@ -95,7 +95,8 @@ final class ViewPlanner {
             outputColumns,
             scope.window(),
             languageVersion,
-            relation.unnests());
+            relation.unnests(),
+            /* distribution= */ null);
     checkRecordExpressions(plan);
     return plan;
   }

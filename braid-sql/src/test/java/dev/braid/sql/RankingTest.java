@@ -1,13 +1,15 @@
 package dev.braid.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RankingPlan;
 import dev.braid.core.plan.RowOrder;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class RankingTest {
   private static final String JOB =
       """
@@ -33,7 +35,8 @@ class RankingTest {
 
     assertThat(plan.views()).hasSize(2);
     assertThat(plan.rankings())
-        .containsExactly(new RankingPlan("top", "sellers", new RowOrder(column, isDescending), 100));
+        .containsExactly(
+            new RankingPlan("top", "sellers", new RowOrder(column, isDescending), 100));
   }
 
   @ParameterizedTest

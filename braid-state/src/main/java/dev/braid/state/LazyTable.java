@@ -75,7 +75,12 @@ public interface LazyTable {
    * ResidentTable}. It has at most {@code maxRowCount} rows and about 1 MiB, except that keys with
    * one hash stay together.
    */
-  PageRead readPage(long fromHash, int maxRowCount);
+  default PageRead readPage(long fromHash, int maxRowCount) {
+    return readPage(fromHash, RowPage.END, maxRowCount);
+  }
+
+  /** Like {@link #readPage(long, int)}, for a page that ends at or before {@code maxEndHash}. */
+  PageRead readPage(long fromHash, long maxEndHash, int maxRowCount);
 
   /**
    * Starts to read up to {@code maxRowCount} of the first keys of the oldest run. Like {@link

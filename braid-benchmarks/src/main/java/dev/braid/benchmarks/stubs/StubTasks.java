@@ -1,7 +1,5 @@
 package dev.braid.benchmarks.stubs;
 
-import dev.braid.core.rank.TopRequest;
-import dev.braid.core.rank.TopResult;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
@@ -23,6 +21,8 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadRequest;

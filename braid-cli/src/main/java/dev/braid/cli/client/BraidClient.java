@@ -15,11 +15,13 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking, thread-safe client of the HTTP API. Failed requests throw {@link ApiException}. */
@@ -411,21 +413,31 @@ public final class BraidClient {
   /** Reads a ranking. A null argument has the server's default. */
   public JsonNode getTop(
       String job, String ranking, @Nullable Integer limit, @Nullable String windowStart) {
-    return getJson(
-        formatViewPath(job, ranking)
-            + "/top"
-            + formatQuery("limit", limit, "window_start", windowStart));
+    Map<String, @Nullable Object> parameters = new HashMap<>();
+    parameters.put("limit", limit);
+    parameters.put("window_start", windowStart);
+    return getJson(formatViewPath(job, ranking) + "/top" + formatQuery(parameters));
   }
 
-  /** Takes names and values in turn, and omits the parameters whose value is null. */
-  private static String formatQuery(@Nullable Object... parameters) {
+  /** Reads a page of the rows with a prefix. {@code parameters} has the query's values by name. */
+  public JsonNode getPrefix(
+      String job, String view, List<String> prefix, Map<String, @Nullable Object> parameters) {
+    return getJson(
+        formatViewPath(job, view)
+            + "/prefix/"
+            + prefix.stream().map(BraidClient::encodeSegment).collect(Collectors.joining("/"))
+            + formatQuery(parameters));
+  }
+
+  /** Omits the parameters whose value is null. */
+  private static String formatQuery(Map<String, @Nullable Object> parameters) {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-    for (int index = 0; index < parameters.length; index += 2) {
-      Object value = parameters[index + 1];
-      if (value != null) {
-        query.add(parameters[index] + "=" + encodeSegment(value.toString()));
-      }
-    }
+    parameters.forEach(
+        (name, value) -> {
+          if (value != null) {
+            query.add(name + "=" + encodeSegment(value.toString()));
+          }
+        });
     return query.toString();
   }
 

@@ -1,15 +1,15 @@
 package dev.braid.cli.job;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** {@code braid top}. */
 @Command(name = "top", description = "Prints the rows of a ranking, best first.")
 public final class TopCommand implements Runnable {
@@ -42,7 +42,8 @@ public final class TopCommand implements Runnable {
         reply,
         output -> {
           Table.printRows(reply.path("rows"), output);
-          output.println("Ranked through " + reply.path("ranked_through").asText("an unknown time"));
+          output.println(
+              "Ranked through " + reply.path("ranked_through").asText("an unknown time"));
         });
   }
 }

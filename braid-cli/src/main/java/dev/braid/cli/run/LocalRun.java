@@ -68,7 +68,8 @@ final class LocalRun implements Closeable {
   void printResults(PrintWriter output, PrintWriter errors) throws IOException {
     List<RankingPrinter> rankings =
         plan.rankings().stream()
-            .map(each -> new RankingPrinter(each, plan.views().get(plan.findViewIndex(each.view()))))
+            .map(
+                each -> new RankingPrinter(each, plan.views().get(plan.findViewIndex(each.view()))))
             .toList();
     for (ViewTotals rows : totals) {
       rows.printRows(output, rankings);

@@ -1,12 +1,12 @@
 package dev.braid.cli.run;
 
-import dev.braid.core.read.ReadResult;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
@@ -114,7 +114,12 @@ final class ViewRows {
   void writeFields(int row, RowFormatter formatter, ByteWriter json) {
     ReadResult result = readResult(row);
     formatter.writeFields(
-        table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row), result.row(), result.blobs(), json);
+        table.getKeyArray(),
+        table.getKeyOffset(row),
+        table.getKeyLength(row),
+        result.row(),
+        result.blobs(),
+        json);
   }
 
   void clear() {

@@ -1,6 +1,5 @@
 package dev.braid.cli.run;
 
-import java.util.function.Consumer;
 import dev.braid.core.plan.ViewPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The rows of one view that all threads add to. They are sharded, and spill to sorted files. */

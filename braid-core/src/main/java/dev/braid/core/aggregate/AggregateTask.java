@@ -1,6 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.core.rank.CandidateServer;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Clock;
@@ -20,6 +19,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.OwnerMetadata;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.rank.CandidateServer;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
@@ -129,6 +129,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         new PageServer(
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
+            plan.views().get(view),
             ownedRows);
     // No epoch restores a state of an earlier release once the task has a backup.
     if (store.getBackup().getCheckpoint().isEmpty()) {
@@ -224,10 +225,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     if (candidates.hasRankings() && isPublishing()) {
       deadline =
           Math.min(
-              deadline, candidates.step(nowNanos, mayReadAllKeys(), completeThrough.getTaskMillis()));
+              deadline,
+              candidates.step(nowNanos, mayReadAllKeys(), completeThrough.getTaskMillis()));
     }
-    if (pages.hasQueries() && mayReadAllKeys()
-        && (expiry == null || expiry.isSettled())) {
+    if (pages.hasQueries() && mayReadAllKeys() && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;

@@ -1,17 +1,16 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.core.rank.CandidateServer;
-import dev.braid.core.record.WindowKey;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.EntryGroup;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.rank.CandidateServer;
 import dev.braid.core.read.PageResult;
-import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.WindowMerger;
+import dev.braid.core.record.WindowKey;
 import dev.braid.state.LazyTable;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
@@ -197,8 +196,8 @@ final class OwnedRows implements CandidateServer.Rows {
   }
 
   @Override
-  public PageRead readPage(long fromHash, int maxRowCount) {
-    return table.readPage(fromHash, maxRowCount);
+  public PageRead readPage(long fromHash, long maxEndHash, int maxRowCount) {
+    return table.readPage(fromHash, maxEndHash, maxRowCount);
   }
 
   @Override

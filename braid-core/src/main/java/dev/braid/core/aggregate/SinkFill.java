@@ -126,7 +126,9 @@ final class SinkFill {
       return false;
     }
     if (read == null) {
-      read = ownedRows.readPage(position, Math.min(maxRoundRows, PageServer.MAX_ROW_COUNT));
+      read =
+          ownedRows.readPage(
+              position, RowPage.END, Math.min(maxRoundRows, PageServer.MAX_ROW_COUNT));
     }
     RowPage page = read.pollPage();
     if (page == null) {

@@ -63,7 +63,9 @@ public enum MessageType {
     return isRowQuery()
         || this == READ_REPLY
         || this == PAGE_QUERY
-        || this == PAGE_REPLY || this == TOP_QUERY || this == TOP_REPLY
+        || this == PAGE_REPLY
+        || this == TOP_QUERY
+        || this == TOP_REPLY
         || this == READ_PROBE
         || this == READ_PROBE_REPLY;
   }

@@ -71,8 +71,10 @@ public record DerivedSubmission(
     }
     JobPlan plan =
         new JobPlan(
-            adoptTopic(original.plan().source(), submitted.source()),
-            original.plan().views(), sinks).withRankings(submitted.rankings());
+                adoptTopic(original.plan().source(), submitted.source()),
+                original.plan().views(),
+                sinks)
+            .withRankings(submitted.rankings());
     if (!PlanChange.comparePlans(adoptPlan(original, plan, original.results()), submitted)
         .isEmpty()) {
       throw createConflict(
@@ -227,7 +229,8 @@ public record DerivedSubmission(
     JobPlan plan = original.plan();
     return adoptPlan(
         original,
-        new JobPlan(adoptTopic(plan.source(), source), plan.views(), plan.sinks()).withRankings(plan.rankings()),
+        new JobPlan(adoptTopic(plan.source(), source), plan.views(), plan.sinks())
+            .withRankings(plan.rankings()),
         original.results());
   }
 

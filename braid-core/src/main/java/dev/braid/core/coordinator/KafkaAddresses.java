@@ -34,7 +34,8 @@ public final class KafkaAddresses {
             .toList();
     return job.withStages(
         new JobPlan(
-            job.plan().source().withBootstrapServers(inputServers), job.plan().views(), sinks).withRankings(job.plan().rankings()),
+                job.plan().source().withBootstrapServers(inputServers), job.plan().views(), sinks)
+            .withRankings(job.plan().rankings()),
         job.input().startOffsets(),
         job.results(),
         groups);

@@ -97,9 +97,10 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
             .toList();
     return grown.withStages(
         new JobPlan(
-            plan.source(),
-            concatenateLists(plan.views(), addedViews),
-            concatenateLists(plan.sinks(), addedSinks)).withRankings(plan.rankings()),
+                plan.source(),
+                concatenateLists(plan.views(), addedViews),
+                concatenateLists(plan.sinks(), addedSinks))
+            .withRankings(plan.rankings()),
         grown.input().startOffsets(),
         concatenateLists(job.results(), addedResults),
         concatenateLists(grown.addedGroups(), addedGroups));

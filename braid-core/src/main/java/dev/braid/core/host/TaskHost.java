@@ -1,9 +1,5 @@
 package dev.braid.core.host;
 
-import dev.braid.core.rank.Ranker;
-import dev.braid.core.rank.TopReader;
-import dev.braid.core.rank.TopRequest;
-import dev.braid.core.rank.TopResult;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
@@ -18,6 +14,10 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.rank.Ranker;
+import dev.braid.core.rank.TopReader;
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageRouter;

@@ -2,6 +2,7 @@ package dev.braid.core.plan;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+
 /**
  * The first {@code limit} rows of a view in {@code order}, for each window if the view has windows.
  * It has no task and no stored state.

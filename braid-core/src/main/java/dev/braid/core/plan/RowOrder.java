@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.List;
 import java.util.stream.Stream;
+
 /**
  * An order of a view's rows by one numeric output column. NULL is last in both directions, and rows
  * with equal values are in the order of their encoded keys.

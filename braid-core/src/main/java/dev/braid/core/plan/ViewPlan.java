@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param languageVersion the version of the SQL dialect that compiled the view, and that compiles
  *     its text again in an update or a resumption. It is at most zero before release 0.4.0.
  * @param unnests from the outermost to the innermost. The view covers each row that they produce.
+ * @param distribution null if each key is placed by itself
  */
 public record ViewPlan(
     String name,
@@ -33,7 +34,8 @@ public record ViewPlan(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable WindowPlan window,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<UnnestPlan> unnests) {
+        List<UnnestPlan> unnests,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DistributionPlan distribution) {
   /** The language version of a view that was created under {@link InputRules#V1}. */
   public static final int V1_RULES_LANGUAGE_VERSION = -1;
 
@@ -72,7 +74,8 @@ public record ViewPlan(
         outputColumns,
         window,
         languageVersion,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Release 0.4.0 has introduced both state names and positive language versions. */
@@ -88,7 +91,30 @@ public record ViewPlan(
 
   public ViewPlan withLanguageVersion(int newVersion) {
     return new ViewPlan(
-        name, layout, filter, keyColumns, aggregates, outputColumns, window, newVersion, unnests);
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        outputColumns,
+        window,
+        newVersion,
+        unnests,
+        distribution);
+  }
+
+  public ViewPlan withDistribution(DistributionPlan newDistribution) {
+    return new ViewPlan(
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        outputColumns,
+        window,
+        languageVersion,
+        unnests,
+        newDistribution);
   }
 
   /**

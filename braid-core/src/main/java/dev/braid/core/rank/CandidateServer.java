@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The owner's side of a view's rankings. It builds each {@link RankingIndex} by a scan of the rows,
  * keeps it current from the changed keys, and answers the rankers' queries.
@@ -43,15 +44,13 @@ public final class CandidateServer {
     /** Returns the row even if it is withheld, or null while it is being loaded. */
     @Nullable ReadResult loadRow(byte[] key);
 
-    /** Returns the result of every read in the window, or null if its rows may be published. */
-    @Nullable ReadResult findWindowRefusal(long startMillis);
-
     /** Returns the owner's {@code completeThroughMillis} as it applies to the window. */
     long limitCompleteThrough(long startMillis, long completeThroughMillis);
   }
 
   /** {@code firstRound} is the number of the first round that starts after the query's arrival. */
-  private record PendingQuery(Endpoint origin, RankQuery query, long firstRound, long expiryNanos) {}
+  private record PendingQuery(
+      Endpoint origin, RankQuery query, long firstRound, long expiryNanos) {}
 
   private final TaskContext context;
   private final ViewPlan view;
@@ -162,7 +161,7 @@ public final class CandidateServer {
     if (scanPage == null && nowNanos >= nextScanNanos && needsScan()) {
       indexes.values().forEach(RankingIndex::startScan);
       changedKeys = Objects.requireNonNullElseGet(changedKeys, ChangedKeys::new);
-      scanPage = rows.readPage(RowPage.START, PageServer.MAX_ROW_COUNT);
+      scanPage = rows.readPage(RowPage.START, RowPage.END, PageServer.MAX_ROW_COUNT);
     }
     if (scanPage != null && nowNanos >= nextScanNanos) {
       long startNanos = context.getNanos();
@@ -190,7 +189,7 @@ public final class CandidateServer {
       scanPage = null;
       indexes.values().forEach(RankingIndex::finishScan);
     } else {
-      scanPage = rows.readPage(page.endHash(), PageServer.MAX_ROW_COUNT);
+      scanPage = rows.readPage(page.endHash(), RowPage.END, PageServer.MAX_ROW_COUNT);
     }
     updateMemory();
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The best keys among those offered, up to a capacity. Every offered key outside the set was no
  * better than the bound at its last offer, and every member is better. So the members are the exact

@@ -5,6 +5,7 @@ import dev.braid.state.table.RowTable;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Predicate;
+
 /**
  * The keys whose current rows the rankings have not seen. Changes collect in a set, so that a busy
  * key is read once for many deltas. A round moves that set to a queue, where keys wait for their

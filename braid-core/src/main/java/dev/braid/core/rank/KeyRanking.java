@@ -6,6 +6,7 @@ import dev.braid.base.bytes.FormatException;
 import dev.braid.core.record.RankedKey;
 import java.util.ArrayList;
 import java.util.List;
+
 /**
  * The answer to a {@link RankQuery}. In a reply it follows the query's id.
  *

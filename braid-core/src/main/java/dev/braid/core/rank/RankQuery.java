@@ -7,6 +7,7 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.channel.Payload;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.plan.RankingPlan;
+
 /** A request for the first {@code keyCount} keys of one window, to a ranker or to an owner. */
 record RankQuery(long queryId, RankingPlan ranking, long windowStartMillis, int keyCount)
     implements Payload {

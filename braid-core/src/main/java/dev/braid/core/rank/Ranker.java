@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs the {@link RankingPoll}s of one event loop. A poll starts with its first read and ends when
  * the reads stop. Any loop can run any poll, so readers may disagree on which one to ask.
@@ -35,7 +36,10 @@ public final class Ranker {
   private final Map<PollKey, RankingPoll> polls = new LinkedHashMap<>(0, 0.75f, true);
 
   public Ranker(
-      Clock clock, RandomGenerator random, Outbox outbox, IntFunction<@Nullable JobPlacement> jobs) {
+      Clock clock,
+      RandomGenerator random,
+      Outbox outbox,
+      IntFunction<@Nullable JobPlacement> jobs) {
     this.clock = clock;
     this.random = random;
     this.outbox = outbox;
@@ -60,7 +64,8 @@ public final class Ranker {
     if (poll == null) {
       evictPollIfFull(key);
       // The id is random, so that a late reply to an earlier process matches no poll.
-      RankQuery subject = new RankQuery(random.nextLong(), key.ranking(), key.windowStartMillis(), 0);
+      RankQuery subject =
+          new RankQuery(random.nextLong(), key.ranking(), key.windowStartMillis(), 0);
       poll = new RankingPoll(outbox, job.getTopology(), subject, nowNanos);
       polls.put(key, poll);
     }

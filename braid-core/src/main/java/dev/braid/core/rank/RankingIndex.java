@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One owner's candidates for one ranking, in a set for each tracked window. A view without windows
  * has only {@link TopRequest#NO_WINDOW}. The caller offers every changed row, and all rows in each

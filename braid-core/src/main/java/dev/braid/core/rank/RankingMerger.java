@@ -5,10 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Merges the owners' last reports for one window of one ranking. Each owner is asked for few more
- * keys than it has among the first ones, so a round's size is about the limit plus two keys for each
- * owner.
+ * keys than it has among the first ones, so a round's size is about the limit plus two keys for
+ * each owner.
  */
 final class RankingMerger {
   private final int limit;

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Polls all owners for one window of one ranking, at a rate that does not depend on the reads. An
  * owner that does not answer counts with its last report, so its keys stay and the time stands

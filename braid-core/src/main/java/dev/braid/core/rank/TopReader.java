@@ -8,20 +8,19 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.read.BestRows;
 import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.RankedKey;
-import dev.braid.core.record.RowScorer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The asking side of rankings on one event loop. It gets the keys from the {@link Ranker}, and then
  * reads their rows like any others, so a row is never older than an earlier read of its key (P2).
@@ -98,9 +97,10 @@ public final class TopReader {
             Math.max(MIN_ROW_TIMEOUT_NANOS, read.endNanos - clock.getNanos()),
             request.isEvicted()),
         rows -> {
-          RowScorer scorer =
-              new RowScorer(request.job().plan().views().get(view), request.ranking().order());
-          read.onResult.accept(sortRows(scorer, keys, rows, ranking.rankedThroughMillis()));
+          BestRows sortedRows =
+              new BestRows(
+                  request.job().plan().views().get(view), request.ranking().order(), keys.size());
+          read.onResult.accept(sortRows(sortedRows, keys, rows, ranking.rankedThroughMillis()));
         });
   }
 
@@ -151,24 +151,21 @@ public final class TopReader {
 
   /** One unavailable row fails the read, because a list without it would have wrong positions. */
   private static TopResult sortRows(
-      RowScorer scorer, List<byte[]> keys, List<ReadResult> rows, long rankedThroughMillis) {
+      BestRows sortedRows, List<byte[]> keys, List<ReadResult> rows, long rankedThroughMillis) {
     if (rows.stream().anyMatch(row -> row.status() == ReadResult.Status.EXPIRED)) {
       return TopResult.ofFailure(TopResult.Status.EXPIRED);
     }
-    Map<RankedKey, ReadResult> sortedRows = new TreeMap<>();
+
     for (int index = 0; index < keys.size(); index++) {
       ReadResult row = rows.get(index);
       if (row.status() == ReadResult.Status.UNAVAILABLE) {
         return TopResult.ofFailure(TopResult.Status.UNAVAILABLE);
       }
       if (row.status() == ReadResult.Status.OK) {
-        sortedRows.put(scorer.scoreRow(keys.get(index), row.row(), row.blobs()), row);
+        sortedRows.addRow(keys.get(index), row);
       }
     }
     return new TopResult(
-        TopResult.Status.OK,
-        sortedRows.keySet().stream().map(RankedKey::key).toList(),
-        List.copyOf(sortedRows.values()),
-        rankedThroughMillis);
+        TopResult.Status.OK, sortedRows.listKeys(), sortedRows.listRows(), rankedThroughMillis);
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.rank;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.RankingPlan;
 import java.util.function.BooleanSupplier;
+
 /**
  * A read of a ranking.
  *

@@ -2,6 +2,7 @@ package dev.braid.core.rank;
 
 import dev.braid.core.read.ReadResult;
 import java.util.List;
+
 /**
  * The outcome of a {@link TopRequest}.
  *

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+
 /** A superset of the added window starts, as a bounded number of closed ranges. */
 final class WindowRanges {
   private static final int MAX_RANGE_COUNT = 64;

@@ -73,7 +73,8 @@ public final class PageRouter {
             new RelaySelector(outbox.getOrigin().address()),
             new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
             readId);
-    query.addQuery(0, new PageQuery(readId, request.fromHash(), request.maxRowCount()));
+    query.addQuery(
+        0, new PageQuery(readId, request.fromHash(), request.maxRowCount(), request.selection()));
     reads.put(readId, new PendingPage(request, onResult, query, clock.getNanos()));
   }
 

@@ -4,21 +4,29 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The owner's side of exports. It keeps a few queries while their pages load, and drops the others,
- * which the asking side repeats. It knows nothing of an export between two pages.
+ * The owner's side of exports and of reads by prefix. It keeps a few queries while their pages
+ * load, and drops the others, which the asking side repeats. It knows nothing of an export between
+ * two pages.
  */
 public final class PageServer {
   /** Bounds the time for which a page occupies the event loop. */
   public static final int MAX_ROW_COUNT = 2048;
 
   private static final int MAX_PENDING_COUNT = 8;
+
+  /** A page of one prefix is usually small, and has many more readers than an export. */
+  private static final int MAX_PENDING_SELECTION_COUNT = 64;
+
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A query that has not been repeated for this long is abandoned. */
@@ -26,20 +34,25 @@ public final class PageServer {
 
   /** The owner's rows. */
   public interface Rows {
-    PageRead readPage(long fromHash, int maxRowCount);
+    PageRead readPage(long fromHash, long maxEndHash, int maxRowCount);
 
     /** Completes a page of the store during the step in which it was polled. */
     PageResult completePage(RowPage page, long completeThroughMillis);
+
+    /** Returns the result of every read in the window, or null if its rows may be published. */
+    @Nullable ReadResult findWindowRefusal(long startMillis);
   }
 
-  private record PendingQuery(Endpoint origin, PageRead read, long expiryNanos) {}
+  private record PendingQuery(Endpoint origin, PageQuery query, PageRead read, long expiryNanos) {}
 
   private final Outbox outbox;
   private final MessageHeader replyHeader;
+  private final ViewPlan view;
   private final Rows rows;
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
 
-  public PageServer(Outbox outbox, MessageHeader replyHeader, Rows rows) {
+  public PageServer(Outbox outbox, MessageHeader replyHeader, ViewPlan view, Rows rows) {
+    this.view = view;
     this.outbox = outbox;
     this.replyHeader = replyHeader;
     this.rows = rows;
@@ -48,11 +61,12 @@ public final class PageServer {
   public void handleQuery(Message message, long nowNanos) {
     PageQuery query = PageQuery.readFrom(message.payload());
     PendingQuery known = queries.get(query.readId());
-    if (known != null || queries.size() < MAX_PENDING_COUNT) {
-      int rowCount = Math.max(1, Math.min(query.maxRowCount(), MAX_ROW_COUNT));
-      PageRead read = known != null ? known.read() : rows.readPage(query.fromHash(), rowCount);
+    int maxPendingCount =
+        query.selection() == null ? MAX_PENDING_COUNT : MAX_PENDING_SELECTION_COUNT;
+    if (known != null || queries.size() < maxPendingCount) {
+      PageRead read = known != null ? known.read() : startRead(query);
       queries.put(
-          query.readId(), new PendingQuery(message.origin(), read, nowNanos + EXPIRY_NANOS));
+          query.readId(), new PendingQuery(message.origin(), query, read, nowNanos + EXPIRY_NANOS));
     }
   }
 
@@ -72,11 +86,44 @@ public final class PageServer {
             query.getValue().origin(),
             replyHeader,
             replyHeader.sender(),
-            new PageReply(query.getKey(), rows.completePage(page, completeThroughMillis)));
+            new PageReply(
+                query.getKey(),
+                completePage(query.getValue().query(), page, completeThroughMillis)));
         queries.remove(query.getKey());
         return nowNanos;
       }
     }
     return nowNanos + POLL_INTERVAL_NANOS;
+  }
+
+  private PageRead startRead(PageQuery query) {
+    RowSelection selection = query.selection();
+    if (selection == null) {
+      return rows.readPage(query.fromHash(), RowPage.END, getRowLimit(query));
+    }
+    long fromHash = Math.max(query.fromHash(), selection.getFirstHash());
+    return fromHash > selection.getEndHash()
+        ? () -> new RowPage(List.of(), RowPage.END)
+        : rows.readPage(fromHash, selection.getEndHash(), MAX_ROW_COUNT);
+  }
+
+  private PageResult completePage(PageQuery query, RowPage page, long completeThroughMillis) {
+    RowSelection selection = query.selection();
+    if (selection == null) {
+      return rows.completePage(page, completeThroughMillis);
+    }
+    Long startMillis = selection.windowStartMillis();
+    // The caller waits until no window is withheld, so a refusal means expiry.
+    if (startMillis != null && rows.findWindowRefusal(startMillis) != null) {
+      return PageResult.EXPIRED;
+    }
+    return selection.limitPage(
+        rows.completePage(selection.filterPage(page), completeThroughMillis),
+        getRowLimit(query),
+        view);
+  }
+
+  private static int getRowLimit(PageQuery query) {
+    return Math.max(1, Math.min(query.maxRowCount(), MAX_ROW_COUNT));
   }
 }

@@ -5,11 +5,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.DistributionPlan;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.state.table.DistributedKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *       null}.
  *   <li>Several columns are a JSON array without spaces: {@code ["s-42",7,null]}.
  * </ul>
+ *
+ * <p>In a distributed view, a {@link DistributedKey} header precedes the array, except in result
+ * topics. The prefix is the array up to the comma after the last distributed column.
  */
 public final class KeyCodec {
   private static final byte NULL_TEXT = (byte) 0xFF;
@@ -32,9 +39,13 @@ public final class KeyCodec {
   private final String viewName;
   private final KeyColumn[] columns;
   private final boolean isPlainText;
+  private final @Nullable DistributionPlan distribution;
+  private final int headerBytes;
 
   public KeyCodec(ViewPlan view) {
     viewName = view.name();
+    distribution = view.distribution();
+    headerBytes = distribution == null ? 0 : DistributedKey.HEADER_BYTES;
     columns = view.keyColumns().toArray(KeyColumn[]::new);
     isPlainText = columns.length == 1 && columns[0].type() == ColumnType.VARCHAR;
   }
@@ -65,6 +76,53 @@ public final class KeyCodec {
     return key.toByteArray();
   }
 
+  /**
+   * Returns the bytes with which all keys of a distributed view start that have these first
+   * columns.
+   *
+   * @throws IllegalArgumentException if no record can have such a key
+   */
+  public byte[] encodePrefix(List<String> columnTexts) {
+    if (distribution == null) {
+      throw new IllegalArgumentException(
+          "view " + viewName + " has no DISTRIBUTED BY clause, which a read by prefix needs");
+    }
+    if (columnTexts.size() != distribution.columnCount()) {
+      throw new IllegalArgumentException(
+          "view %s is distributed by the first %s of (%s), but the prefix's column count is %s"
+              .formatted(
+                  viewName, distribution.columnCount(), joinColumnNames(), columnTexts.size()));
+    }
+    List<@Nullable String> allTexts = new ArrayList<>(columnTexts);
+    allTexts.addAll(Collections.nCopies(columns.length - columnTexts.size(), null));
+    byte[] key = encodeKey(allTexts);
+    return Arrays.copyOf(key, headerBytes + DistributedKey.getPrefixLength(key, 0, key.length));
+  }
+
+  /** Returns how many bytes at the start of each key a result record omits. */
+  public int getHeaderBytes() {
+    return headerBytes;
+  }
+
+  /** Returns the encoded key of a result record, which another producer may have written. */
+  public byte[] restoreHeader(byte[] recordKey) {
+    if (distribution == null) {
+      return recordKey;
+    }
+    byte[] key = new byte[headerBytes + recordKey.length];
+    System.arraycopy(recordKey, 0, key, headerBytes, recordKey.length);
+    writeHeader(distribution, key, key.length);
+    return key;
+  }
+
+  private void writeHeader(DistributionPlan plan, byte[] key, int length) {
+    int end = headerBytes;
+    for (int index = 0; index < plan.columnCount(); index++) {
+      end = findElementEnd(key, end + 1, length);
+    }
+    DistributedKey.writeHeader(key, plan.bucketCount(), end + 1 - headerBytes);
+  }
+
   /** Returns the inverse of {@link #encodeKey}. A TIMESTAMP is given in epoch milliseconds. */
   public List<@Nullable String> decodeKey(byte[] key) {
     List<@Nullable String> columnTexts = new ArrayList<>();
@@ -73,7 +131,7 @@ public final class KeyCodec {
           isNullText(key, 0, key.length) ? null : new String(key, StandardCharsets.UTF_8));
       return columnTexts;
     }
-    try (JsonParser parser = JSON.createParser(key)) {
+    try (JsonParser parser = JSON.createParser(key, headerBytes, key.length - headerBytes)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         if (token.isScalarValue()) {
           columnTexts.add(parser.getValueAsString());
@@ -102,6 +160,9 @@ public final class KeyCodec {
 
   /** Writes the key to the empty {@code target}. Returns false if it exceeds the limit. */
   boolean writeKey(Value[] values, ByteWriter target) {
+    if (distribution != null) {
+      target.writeInt(0);
+    }
     for (int index = 0; index < columns.length; index++) {
       if (columns.length > 1) {
         target.writeByte(index == 0 ? '[' : ',');
@@ -122,6 +183,9 @@ public final class KeyCodec {
     if (columns.length > 1) {
       target.writeByte(']');
     }
+    if (distribution != null) {
+      writeHeader(distribution, target.getArray(), target.size());
+    }
     return target.size() <= RecordLimits.MAX_KEY_BYTES;
   }
 
@@ -133,11 +197,11 @@ public final class KeyCodec {
   /** Writes the JSON value of the grouping column at {@code column} in an encoded key. */
   void writeColumnJson(byte[] key, int offset, int length, int column, ByteWriter json) {
     if (columns.length > 1) {
-      int end = offset;
-      int start = offset;
+      int end = offset + headerBytes;
+      int start = end;
       for (int index = 0; index <= column; index++) {
         start = end + 1;
-        end = findElementEnd(key, start);
+        end = findElementEnd(key, start, offset + length);
       }
       json.writeBytes(key, start, end - start);
     } else if (!isPlainText) {
@@ -166,10 +230,10 @@ public final class KeyCodec {
     }
   }
 
-  private static int findElementEnd(byte[] key, int start) {
+  private static int findElementEnd(byte[] key, int start, int keyEnd) {
     boolean isInString = false;
     int position = start;
-    while (isInString || (key[position] != ',' && key[position] != ']')) {
+    while (position < keyEnd && (isInString || (key[position] != ',' && key[position] != ']'))) {
       isInString ^= key[position] == '"';
       position += key[position] == '\\' ? 2 : 1;
     }

@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A key with its value in a {@link dev.braid.core.plan.RowOrder}. The best key is the least.
  *

@@ -6,6 +6,7 @@ import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
+
 /** Computes the positions of a view's rows in one order. An instance is not thread-safe. */
 public final class RowScorer {
   private final OutputColumn column;

@@ -5,6 +5,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.state.table.DistributedKey;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,7 +32,32 @@ public final class KeyRouter {
   }
 
   public int getOwnerIndex(byte[] key, int offset, int length) {
-    return Murmur2.hashKey(key, offset, length) % parallelism.aggregateCount();
+    return computeRoutingHash(key, offset, length) % parallelism.aggregateCount();
+  }
+
+  /** Returns the distinct owners of the keys that start with a {@link DistributedKey}'s prefix. */
+  public int[] listPrefixOwners(byte[] prefix) {
+    int prefixHash = hashPrefix(prefix, 0, prefix.length);
+    return IntStream.range(0, DistributedKey.getBucketCount(prefix, 0))
+        .map(bucket -> ((prefixHash + bucket) & Integer.MAX_VALUE) % parallelism.aggregateCount())
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns the non-negative hash that selects a key's owner and its result partition. */
+  public static int computeRoutingHash(byte[] key, int offset, int length) {
+    int hash = Murmur2.hashKey(key, offset, length);
+    return DistributedKey.hasHeader(key, offset, length)
+        ? (hashPrefix(key, offset, length) + hash % DistributedKey.getBucketCount(key, offset))
+            & Integer.MAX_VALUE
+        : hash;
+  }
+
+  private static int hashPrefix(byte[] key, int offset, int length) {
+    return Murmur2.hashKey(
+        key,
+        offset + DistributedKey.HEADER_BYTES,
+        DistributedKey.getPrefixLength(key, offset, length));
   }
 
   /** Returns which of an owner's candidates gets the hot keys of a block (R8). */
@@ -68,7 +94,7 @@ public final class KeyRouter {
   }
 
   public int getResultPartition(int sink, byte[] key, int offset, int length) {
-    return Murmur2.hashKey(key, offset, length) % countResultPartitions(sink);
+    return computeRoutingHash(key, offset, length) % countResultPartitions(sink);
   }
 
   public TaskId getSinkTask(int sink, byte[] key) {

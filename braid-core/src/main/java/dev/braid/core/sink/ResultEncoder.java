@@ -9,6 +9,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.KeyCodec;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class ResultEncoder {
   /** The partitions of the task. If it has only one, a key needs no hashing. */
   private final int[] partitions;
 
+  private final int keyHeaderBytes;
   private final RowFormatter formatter;
   private final int comparedColumnCount;
   private final VersionHasher hasher;
@@ -51,6 +53,7 @@ final class ResultEncoder {
 
     this.layout = view.layout();
     this.router = new KeyRouter(topology);
+    this.keyHeaderBytes = new KeyCodec(view).getHeaderBytes();
     this.formatter = new RowFormatter(view);
     this.comparedColumnCount = topology.results().get(sink).comparedColumnCount();
   }
@@ -86,7 +89,8 @@ final class ResultEncoder {
               hasLowerVersion[0] = true;
             }
             if (written == null || written.valueHash() != valueHash) {
-              OptionalInt requiredBytes = sizeLimit.findRequiredBytes(length, json.size());
+              OptionalInt requiredBytes =
+                  sizeLimit.findRequiredBytes(length - keyHeaderBytes, json.size());
               if (requiredBytes.isPresent()) {
                 sinkFrame
                     .rejectedRows()
@@ -96,7 +100,12 @@ final class ResultEncoder {
                             requiredBytes.getAsInt()));
                 return;
               }
-              batch.addRecord(findPartition(key, offset, length), key, offset, length, json);
+              batch.addRecord(
+                  findPartition(key, offset, length),
+                  key,
+                  offset + keyHeaderBytes,
+                  length - keyHeaderBytes,
+                  json);
               hasher.createEntry(key, offset, length, valueHash, version).writeTo(entries);
             }
           });

@@ -13,6 +13,8 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.KeyCodec;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
@@ -63,6 +65,7 @@ final class TopicScan {
   private final TaskContext context;
   private final KeyRouter router;
   private final int comparedColumnCount;
+  private final KeyCodec keyCodec;
   private final PoolAccount memory;
   private final ResultWriter writer;
   private final LongAdder scanStepCount;
@@ -96,6 +99,7 @@ final class TopicScan {
     this.router = context.getRouter();
     this.comparedColumnCount =
         context.getTopology().results().get(context.getId().stage()).comparedColumnCount();
+    this.keyCodec = new KeyCodec(getView(context));
     this.memory = resources.memory();
     this.writer = resources.writer();
     this.scanStepCount = resources.scanStepCount();
@@ -121,8 +125,7 @@ final class TopicScan {
       readNextRange();
       return;
     }
-    JobPlan plan = context.getTopology().plan();
-    RowLayout layout = plan.views().get(plan.sinks().get(context.getId().stage()).view()).layout();
+    RowLayout layout = getView(context).layout();
     context
         .getServices()
         .background()
@@ -218,7 +221,7 @@ final class TopicScan {
     writer.scanRecords(
         fromOffsets,
         toOffsets,
-        (key, value) -> visitRecord(key, value, isOwnRange),
+        (key, value) -> visitRecord(keyCodec.restoreHeader(key), value, isOwnRange),
         createCallback(
             recordCount -> {
               unreadRanges = unreadRanges.subtractRanges(OffsetRanges.ofPrefix(toOffsets));
@@ -239,6 +242,11 @@ final class TopicScan {
     return JobOffsets.getGeneration(toOffsets[0]) > 0
         || ResultPosition.isAtMost(
             Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray(), fromOffsets);
+  }
+
+  private static ViewPlan getView(TaskContext context) {
+    JobPlan plan = context.getTopology().plan();
+    return plan.views().get(plan.sinks().get(context.getId().stage()).view());
   }
 
   private int getRequestRecordCount() {

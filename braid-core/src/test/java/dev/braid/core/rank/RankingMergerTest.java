@@ -1,5 +1,8 @@
 package dev.braid.core.rank;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.core.record.RankedKey;
 import dev.braid.core.record.RecordLimits;
 import java.math.BigInteger;
@@ -13,8 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RankingMergerTest {
   @ParameterizedTest
   @CsvSource({"1, 1", "1, 7", "10, 3", "100, 8", "100, 2000"})
@@ -28,7 +30,8 @@ class RankingMergerTest {
       for (int owner = 0; owner < ownerCount; owner++) {
         List<RankedKey> keys = new ArrayList<>();
         for (int index = random.nextInt(owner == bestOwner ? 300 : 40); index > 0; index--) {
-          keys.add(createKey(owner + "-" + index, random.nextInt(50) + (owner == bestOwner ? 50 : 0)));
+          keys.add(
+              createKey(owner + "-" + index, random.nextInt(50) + (owner == bestOwner ? 50 : 0)));
         }
         keysByOwner.add(keys.stream().sorted().toList());
       }
@@ -40,7 +43,8 @@ class RankingMergerTest {
           List<RankedKey> keys = keysByOwner.get(owner);
           int keyCount = Math.min(keys.size(), merger.getKeyCount(owner));
           merger.recordReport(
-              owner, KeyRanking.ofKeys(keys.subList(0, keyCount), keyCount < keys.size(), 9 + owner));
+              owner,
+              KeyRanking.ofKeys(keys.subList(0, keyCount), keyCount < keys.size(), 9 + owner));
         }
         merged = merger.mergeReports();
       }

@@ -96,7 +96,8 @@ class UnnestBatchTest {
             List.of(),
             null,
             ViewPlan.V4_RULES_LANGUAGE_VERSION,
-            List.of(new UnnestPlan(array, false)));
+            List.of(new UnnestPlan(array, false)),
+            null);
     return new JobTopology(
         1,
         "tags",

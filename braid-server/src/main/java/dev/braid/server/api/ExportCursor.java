@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.read.RowSelection;
 import dev.braid.server.http.HttpException;
 import dev.braid.state.RowPage;
 import java.util.HexFormat;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * else between two pages.
  *
  * @param viewId tells the view from all others, also from that of an earlier job with the same name
+ * @param owner the position of the task among those that the request reads
  */
 record ExportCursor(int viewId, int owner, long hash) {
   private static final String FORMAT_VERSION = "1";
@@ -20,17 +22,23 @@ record ExportCursor(int viewId, int owner, long hash) {
       Pattern.compile(FORMAT_VERSION + "([0-9a-f]{8})(0[0-9a-f]{7})([0-9a-f]{16})");
 
   /** Returns the view's start if {@code text} is null, or throws an {@link HttpException}. */
-  static ExportCursor parseCursor(@Nullable String text, JobTopology job, int view) {
-    int viewId = (job.uniqueName() + "/" + view).hashCode();
+  static ExportCursor parseCursor(
+      @Nullable String text,
+      JobTopology job,
+      int view,
+      @Nullable RowSelection selection,
+      int ownerCount) {
+    int viewId = (job.uniqueName() + "/" + view + describeSelection(job, selection)).hashCode();
     if (text == null) {
       return new ExportCursor(viewId, 0, RowPage.START);
     }
     Matcher fields = FORMAT.matcher(text);
     if (!fields.matches()
         || HexFormat.fromHexDigits(fields.group(1)) != viewId
-        || HexFormat.fromHexDigits(fields.group(2)) >= job.parallelism().aggregateCount()) {
+        || HexFormat.fromHexDigits(fields.group(2)) >= ownerCount) {
       throw HttpException.ofBadRequest(
-          "cursor must be a next_cursor of this view and of this job's present state");
+          "cursor must be a next_cursor of this view and of this job's present state"
+              + (selection == null ? "" : ", with the same prefix and window_start"));
     }
     return new ExportCursor(
         viewId,
@@ -51,5 +59,15 @@ record ExportCursor(int viewId, int owner, long hash) {
         + hex.toHexDigits(viewId)
         + hex.toHexDigits(owner)
         + hex.toHexDigits(hash);
+  }
+
+  private static String describeSelection(JobTopology job, @Nullable RowSelection selection) {
+    return selection == null
+        ? ""
+        : "/%d/%s/%s"
+            .formatted(
+                job.parallelism().aggregateCount(),
+                HexFormat.of().formatHex(selection.prefix()),
+                selection.windowStartMillis());
   }
 }

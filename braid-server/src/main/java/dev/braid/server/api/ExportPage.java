@@ -6,6 +6,8 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
+import dev.braid.core.read.RowSelection;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
@@ -17,9 +19,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds one reply of an export from the pages of consecutive owners, on the request's event loop.
+ * Builds one reply of an export, or of a prefix's list, from the pages of consecutive owners, on
+ * the request's event loop.
  */
 final class ExportPage {
   private static final int DEFAULT_ROW_LIMIT = 1_000;
@@ -33,6 +38,8 @@ final class ExportPage {
   private final JobTopology job;
   private final int view;
   private final ViewCodec codec;
+  private final @Nullable RowSelection selection;
+  private final int[] owners;
   private final int rowLimit;
   private final ExportCursor start;
   private final ByteWriter json = new ByteWriter();
@@ -42,6 +49,22 @@ final class ExportPage {
   private BooleanSupplier isEvicted = () -> false;
 
   ExportPage(LocalTasks tasks, Request request, JobTopology job, int view, ViewCodec codec) {
+    this(tasks, request, job, view, codec, null);
+  }
+
+  /** {@code selection} is null for all rows, and has no order. */
+  ExportPage(
+      LocalTasks tasks,
+      Request request,
+      JobTopology job,
+      int view,
+      ViewCodec codec,
+      @Nullable RowSelection selection) {
+    this.selection = selection;
+    this.owners =
+        selection == null
+            ? IntStream.range(0, job.parallelism().aggregateCount()).toArray()
+            : new KeyRouter(job).listPrefixOwners(selection.prefix());
     this.tasks = tasks;
     this.loopIndex = request.loopIndex();
     this.job = job;
@@ -52,7 +75,9 @@ final class ExportPage {
         limit == null
             ? DEFAULT_ROW_LIMIT
             : (int) Request.parseLong("limit", limit, 1, MAX_ROW_LIMIT);
-    start = ExportCursor.parseCursor(request.findParameter("cursor"), job, view);
+    start =
+        ExportCursor.parseCursor(
+            request.findParameter("cursor"), job, view, selection, owners.length);
     cursor = start;
   }
 
@@ -60,10 +85,14 @@ final class ExportPage {
     // The limiter counts four copies of these bytes. The reply's buffer, which doubles, makes as
     // many.
     return limiter.runRead(
-        ReadLimiter.estimateHeapBytes(0, TARGET_REPLY_BYTES),
+        selection == null
+            ? ReadLimiter.estimateHeapBytes(0, TARGET_REPLY_BYTES)
+            : ReadLimiter.estimateHeapBytes(rowLimit, rowLimit * selection.prefix().length),
         eviction -> {
           isEvicted = eviction::isDone;
-          ViewCodec.writeRaw("{\"rows\":[", json);
+          json.writeByte('{');
+          codec.writeWindowBounds(selection == null ? null : selection.windowStartMillis(), json);
+          ViewCodec.writeRaw("\"rows\":[", json);
           requestPage(
               SystemClock.INSTANCE.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
           return reply;
@@ -74,11 +103,12 @@ final class ExportPage {
     PageRequest request =
         new PageRequest(
             job.id(),
-            new TaskId(TaskKind.AGGREGATE, view, cursor.owner()),
+            new TaskId(TaskKind.AGGREGATE, view, owners[cursor.owner()]),
             cursor.hash(),
             rowLimit - rowCount,
             deadlineNanos - SystemClock.INSTANCE.getNanos(),
-            isEvicted);
+            isEvicted,
+            selection);
     var unused =
         tasks
             .readPage(loopIndex, request)
@@ -95,8 +125,12 @@ final class ExportPage {
     if (page.isEmpty() && cursor.equals(start)) {
       throw HttpException.ofUnavailable("the rows at this cursor are recovering");
     }
+    if (page.isPresent() && page.get().isExpired()) {
+      reply.complete(RowRoutes.EXPIRED);
+      return;
+    }
     page.ifPresent(this::writeRows);
-    boolean isAtEnd = cursor.owner() == job.parallelism().aggregateCount();
+    boolean isAtEnd = cursor.owner() == owners.length;
     if (page.isPresent() && !isAtEnd && rowCount < rowLimit && json.size() < TARGET_REPLY_BYTES) {
       requestPage(deadlineNanos);
       return;

@@ -1,9 +1,9 @@
 package dev.braid.server.api;
 
-import dev.braid.core.plan.RankingPlan;
-import java.util.stream.Stream;
 import dev.braid.core.coordinator.JobStatus;
+import dev.braid.core.plan.RankingPlan;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The reply of {@code GET /v1/jobs}. */
 record JobListing(List<Entry> jobs) {

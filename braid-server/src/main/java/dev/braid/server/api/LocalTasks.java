@@ -1,9 +1,9 @@
 package dev.braid.server.api;
 
-import dev.braid.core.rank.TopRequest;
-import dev.braid.core.rank.TopResult;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadRequest;

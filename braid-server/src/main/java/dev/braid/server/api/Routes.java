@@ -39,6 +39,9 @@ final class Routes {
   static final Route GET_TOP =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/top")
           .withParameters("limit", "window_start", "timeout_ms");
+  static final Route GET_PREFIX =
+      Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/prefix/{key}")
+          .withParameters("order_by", "ascending", "limit", "cursor", "window_start", "timeout_ms");
   static final Route GET_PATH =
       Route.ofQuery(GET, "/v1/jobs/{job}/views/{view}/paths/{key}").withParameters("timeout_ms");
 
@@ -118,7 +121,15 @@ final class Routes {
 
   /** What a worker answers itself, and a coordinator forwards. */
   static final List<Route> WORKER_ROUTES =
-      List.of(GET_ROW, BATCH_GET, GET_WINDOWS, GET_KEYLESS_WINDOWS, EXPORT_ROWS, GET_TOP, GET_PATH);
+      List.of(
+          GET_ROW,
+          BATCH_GET,
+          GET_WINDOWS,
+          GET_KEYLESS_WINDOWS,
+          EXPORT_ROWS,
+          GET_TOP,
+          GET_PREFIX,
+          GET_PATH);
 
   /** What a coordinator answers itself, and a worker forwards. */
   static final List<Route> COORDINATOR_ROUTES =

@@ -46,7 +46,7 @@ final class RowRoutes {
   private static final int EXPECTED_ROW_BYTES = 256;
   private static final Response ABSENT =
       HttpException.ofNotFound("the key has no events").getResponse();
-  private static final Response EXPIRED =
+  static final Response EXPIRED =
       Response.ofError(HttpResponseStatus.GONE, "the window has expired");
   private static final Response UNAVAILABLE =
       HttpException.ofUnavailable("the key is recovering, or its row is below min_version")
@@ -133,6 +133,7 @@ final class RowRoutes {
     router.addRoute(Routes.GET_KEYLESS_WINDOWS, request -> resolveView(request, this::getWindows));
     router.addRoute(Routes.EXPORT_ROWS, request -> resolveView(request, this::exportRows));
     router.addRoute(Routes.GET_TOP, request -> resolveView(request, this::getTop));
+    router.addRoute(Routes.GET_PREFIX, request -> resolveView(request, this::getPrefix));
     router.addRoute(Routes.GET_PATH, request -> resolveView(request, this::getPath));
   }
 
@@ -300,6 +301,12 @@ final class RowRoutes {
   private CompletableFuture<Response> getTop(ViewRequest request) {
     long timeoutMillis = getTimeoutMillis(request.http()) - request.waitedMillis();
     return new TopRead(request.http(), request.job(), request.codec())
+        .readRows(tasks, limiter, Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
+  }
+
+  private CompletableFuture<Response> getPrefix(ViewRequest request) {
+    long timeoutMillis = getTimeoutMillis(request.http()) - request.waitedMillis();
+    return new PrefixRead(request.http(), request.job(), request.view(), request.codec())
         .readRows(tasks, limiter, Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
   }
 

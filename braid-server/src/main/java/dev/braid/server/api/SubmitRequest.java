@@ -95,7 +95,8 @@ record SubmitRequest(
     if (startMillis == SourcePlan.STATED_EARLIEST) {
       plan =
           new JobPlan(
-              plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks()).withRankings(plan.rankings());
+                  plan.source().withStartMillis(SourcePlan.EARLIEST), plan.views(), plan.sinks())
+              .withRankings(plan.rankings());
     }
     return new SubmitRequest(
         name,

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /** One read of a ranking, on the request's event loop. */
 final class TopRead {
   private static final int EXPECTED_KEY_BYTES = 64;
@@ -43,9 +44,12 @@ final class TopRead {
     ranking = found;
     String limit = request.findParameter("limit");
     rowCount =
-        limit == null ? ranking.limit() : (int) Request.parseLong("limit", limit, 1, ranking.limit());
+        limit == null
+            ? ranking.limit()
+            : (int) Request.parseLong("limit", limit, 1, ranking.limit());
     windowStartMillis =
-        WindowRange.parseWindowStart(codec.getView(), request, SystemClock.INSTANCE.getWallMillis());
+        WindowRange.parseWindowStart(
+            codec.getView(), request, SystemClock.INSTANCE.getWallMillis());
   }
 
   /** Returns the name of the view whose rows the request reads. A ranking has only one route. */
@@ -90,7 +94,7 @@ final class TopRead {
 
   private Response formatReply(TopResult result) {
     return switch (result.status()) {
-      case EXPIRED -> Response.ofError(HttpResponseStatus.GONE, "the window has expired");
+      case EXPIRED -> RowRoutes.EXPIRED;
       case OVERSIZED ->
           HttpException.ofConflict(
                   "the first %d keys of ranking %s exceed %d bytes together; lower its LIMIT"
@@ -107,7 +111,9 @@ final class TopRead {
         codec.writeRows(result.keys(), result.rows(), json);
         long millis = result.rankedThroughMillis();
         ViewCodec.writeRaw(
-            ",\"ranked_through\":" + (millis > 0 ? '"' + Labels.formatTime(millis) + '"' : "null") + "}",
+            ",\"ranked_through\":"
+                + (millis > 0 ? '"' + Labels.formatTime(millis) + '"' : "null")
+                + "}",
             json);
         yield Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray());
       }

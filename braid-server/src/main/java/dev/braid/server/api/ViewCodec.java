@@ -80,6 +80,14 @@ final class ViewCodec {
     }
   }
 
+  byte[] encodePrefix(List<String> columns) {
+    try {
+      return keyCodec.encodePrefix(columns);
+    } catch (IllegalArgumentException invalid) {
+      throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
+    }
+  }
+
   void writeRow(byte[] key, ReadResult result, ByteWriter json) {
     json.writeByte('{');
     rowFormatter.writeFields(key, 0, key.length, result.row(), result.blobs(), json);
@@ -104,7 +112,9 @@ final class ViewCodec {
     json.writeByte(']');
   }
 
-  /** Appends the window's bounds, each with a comma after it, if {@code startMillis} is not null. */
+  /**
+   * Appends the window's bounds, each with a comma after it, if {@code startMillis} is not null.
+   */
   void writeWindowBounds(@Nullable Long startMillis, ByteWriter json) {
     if (startMillis != null && window != null) {
       long endMillis = startMillis + window.sizeMillis();

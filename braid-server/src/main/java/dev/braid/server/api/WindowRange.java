@@ -108,7 +108,8 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
             : TimestampParser.parseEpochMillis(bytes, 0, bytes.length);
     if (millis == TimestampParser.INVALID || !WindowKey.isValidTime(millis)) {
       throw HttpException.ofBadRequest(
-          "%s must be epoch milliseconds or ISO 8601 in the years 1 to 9999, but is '%.64s'".formatted(name, text));
+          "%s must be epoch milliseconds or ISO 8601 in the years 1 to 9999, but is '%.64s'"
+              .formatted(name, text));
     }
     return millis;
   }

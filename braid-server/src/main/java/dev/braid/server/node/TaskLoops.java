@@ -1,7 +1,5 @@
 package dev.braid.server.node;
 
-import dev.braid.core.rank.TopRequest;
-import dev.braid.core.rank.TopResult;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.PacketFormat;
@@ -9,6 +7,8 @@ import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.rank.TopRequest;
+import dev.braid.core.rank.TopResult;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadRequest;

@@ -138,25 +138,27 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
-  public PageRead readPage(long fromHash, int maxRowCount) {
-    return startPageRead(fromHash, maxRowCount, PageLoader::pollSlices);
+  public PageRead readPage(long fromHash, long maxEndHash, int maxRowCount) {
+    return startPageRead(fromHash, maxEndHash, maxRowCount, PageLoader::pollSlices);
   }
 
   @Override
   public PageRead sampleKeys(int maxRowCount) {
-    return startPageRead(RowPage.START, maxRowCount, PageLoader::pollOldestRun);
+    return startPageRead(RowPage.START, RowPage.END, maxRowCount, PageLoader::pollOldestRun);
   }
 
   private PageRead startPageRead(
       long fromHash,
+      long maxEndHash,
       int maxRowCount,
       Function<PageLoader, @Nullable List<PageLoader.Slice>> pollSlices) {
-    PageLoader pageLoader = new PageLoader(context, runSet, segments, fromHash, maxRowCount);
+    PageLoader pageLoader =
+        new PageLoader(context, runSet, segments, fromHash, maxEndHash, maxRowCount);
     return () -> {
       List<PageLoader.Slice> slices = pollSlices.apply(pageLoader);
       return slices == null
           ? null
-          : new PageBuilder(context.specification.merger(), fromHash, maxRowCount)
+          : new PageBuilder(context.specification.merger(), fromHash, maxEndHash, maxRowCount)
               .buildPage(slices, table, resident);
     };
   }

@@ -36,9 +36,10 @@ final class PageBuilder {
   private final ByteWriter keyBuffer = new ByteWriter();
 
   /** Falls whenever an input is known only that far, or alone exceeds the page's limits. */
-  private long endHash = RowPage.END;
+  private long endHash;
 
-  PageBuilder(RowMerger merger, long fromHash, int maxRowCount) {
+  PageBuilder(RowMerger merger, long fromHash, long maxEndHash, int maxRowCount) {
+    this.endHash = maxEndHash;
     this.merger = merger;
     this.fromHash = fromHash;
     this.maxRowCount = maxRowCount;

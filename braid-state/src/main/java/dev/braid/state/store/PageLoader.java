@@ -25,11 +25,18 @@ final class PageLoader {
   private final RunSet runSet;
   private final SegmentReader segments;
   private final long fromHash;
+  private final long maxEndHash;
   private final int maxRowCount;
   private final Map<Run, SliceRead> readsByRun = new HashMap<>();
 
   PageLoader(
-      StoreContext context, RunSet runSet, SegmentReader segments, long fromHash, int maxRowCount) {
+      StoreContext context,
+      RunSet runSet,
+      SegmentReader segments,
+      long fromHash,
+      long maxEndHash,
+      int maxRowCount) {
+    this.maxEndHash = maxEndHash;
     this.context = context;
     this.runSet = runSet;
     this.segments = segments;
@@ -63,7 +70,7 @@ final class PageLoader {
         if (readsAhead) {
           segments.prefetchIndex(segment, LookupPriority.READER);
         }
-        read.loadSlice((int) (loadedShare * run.sizeBytes));
+        read.loadSlice((int) (loadedShare * run.sizeBytes), maxEndHash);
         context.requestStep();
       }
       if (read != null && read.slice != null) {
@@ -91,15 +98,17 @@ final class PageLoader {
       this.segmentEndHash = segmentEndHash;
     }
 
-    void loadSlice(int targetBytes) {
-      segments.readIndexUnlessRetired(segment, index -> loadBlocks(index, targetBytes));
+    void loadSlice(int targetBytes, long maxEndHash) {
+      segments.readIndexUnlessRetired(segment, index -> loadBlocks(index, targetBytes, maxEndHash));
     }
 
-    private void loadBlocks(SegmentIndex index, int targetBytes) {
+    private void loadBlocks(SegmentIndex index, int targetBytes, long maxEndHash) {
       int firstBlock = Math.max(0, index.findFloorBlock(fromHash));
       int endBlock = firstBlock + 1;
       int targetOffset = index.getBlockOffset(endBlock) + targetBytes;
-      while (endBlock < index.getBlockCount() && index.getBlockOffset(endBlock) < targetOffset) {
+      while (endBlock < index.getBlockCount()
+          && index.getBlockOffset(endBlock) < targetOffset
+          && RowPage.isBefore(index.getFirstHash(endBlock), maxEndHash)) {
         endBlock++;
       }
       long endHash =
