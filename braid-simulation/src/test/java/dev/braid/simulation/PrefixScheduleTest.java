@@ -76,8 +76,10 @@ class PrefixScheduleTest {
     job =
         new SalesJob(
             ITEMS,
-            options ->
-                options.store = new StoreSettings(memoryBytes, 2048, 128, 100 * MILLISECOND));
+            options -> {
+              options.store = new StoreSettings(memoryBytes, 2048, 128, 100 * MILLISECOND);
+              options.maxDirectReadWorkerCount = seed > 3 ? 0 : options.maxDirectReadWorkerCount;
+            });
     Random random = new Random(seed);
     Set<String> listedItems = new HashSet<>();
     for (int round = 0; round < 200; round++) {

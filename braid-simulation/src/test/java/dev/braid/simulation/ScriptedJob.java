@@ -132,10 +132,11 @@ final class ScriptedJob {
     JobPlan plan = simulation.getPlan();
     sinkPlans = plan.sinks().stream().map(options.sinkEditor).toList();
     simulation.submitJob(
-        new JobPlan(
-            plan.source(),
-            List.of(options.firstViewEditor.apply(plan.views().get(0))),
-            options.startsWithoutSink ? List.of() : sinkPlans));
+        options.planEditor.apply(
+            new JobPlan(
+                plan.source(),
+                List.of(options.firstViewEditor.apply(plan.views().get(0))),
+                options.startsWithoutSink ? List.of() : sinkPlans)));
     simulation.runUntilAllTasksRun();
     // A coordinator ignores the closed connection of a worker that it has not heard from yet.
     simulation.runFor(SECOND);

@@ -98,7 +98,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.snapshots =
         new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
-    this.candidates = new CandidateServer(context, plan.views().get(view), ownedRows);
+    this.candidates = new CandidateServer(context, ownedRows);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
     slots.restoreFrom(metadata.slots());
     deltas.recordSlotPositions(metadata.slotPositions());
@@ -129,7 +129,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         new PageServer(
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
-            plan.views().get(view),
+            () -> context.getTopology().plan().views().get(view),
             ownedRows);
     // No epoch restores a state of an earlier release once the task has a backup.
     if (store.getBackup().getCheckpoint().isEmpty()) {

@@ -52,7 +52,8 @@ public final class OutputChanges {
       }
     }
     return job.withStages(
-        new JobPlan(stored.source(), List.copyOf(views), List.copyOf(sinks)),
+        new JobPlan(stored.source(), List.copyOf(views), List.copyOf(sinks))
+            .withRankings(stored.rankings()),
         job.input().startOffsets(),
         List.copyOf(results),
         job.addedGroups());

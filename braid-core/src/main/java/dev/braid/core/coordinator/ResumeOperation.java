@@ -61,9 +61,10 @@ final class ResumeOperation implements Operation<JobTopology> {
     JobTopology moved = KafkaAddresses.adoptAddresses(job.getTopology(), target.plan());
     if (!job.needsFinalCheckpoint() && job.isFullyStopped()) {
       hasEdited = true;
+      JobTopology resumed = moved.withRankingsOf(target.plan());
       draft.putJob(
           SubmitOperation.createDefinition(
-              state, target.file() == null ? moved : moved.withFile(target.file())));
+              state, target.file() == null ? resumed : resumed.withFile(target.file())));
     } else if (!KafkaAddresses.haveSameAddresses(moved, job.getTopology())) {
       // A restarted source needs Kafka to complete its final checkpoint.
       draft.putJob(JobDefinition.of(moved, job.getDefinition().phase()));

@@ -60,10 +60,12 @@ final class UpdateOperation implements Operation<JobTopology> {
   private boolean draftUpdate(JobState job, ClusterState state, StateDraft draft) {
     JobTopology extended = OutputChanges.adoptOutputs(job.getTopology(), update.plan());
     PlanChange change = PlanChange.comparePlans(extended, update.plan());
-    JobTopology moved = KafkaAddresses.adoptAddresses(extended, update.plan());
+    JobTopology moved =
+        KafkaAddresses.adoptAddresses(extended, update.plan()).withRankingsOf(update.plan());
     if (change.isEmpty()
         && KafkaAddresses.haveSameAddresses(moved, job.getTopology())
         && OutputChanges.haveSameOutputs(extended.plan(), job.getTopology().plan())
+        && moved.plan().rankings().equals(job.getTopology().plan().rankings())
         && !replacesFile(job.getTopology())) {
       return false;
     }

@@ -102,7 +102,8 @@ public final class TaskHost {
             environment.memory().getPool(MemoryArea.REQUESTS),
             environment.settings().maxDirectReadWorkerCount());
     this.relay = new ReadRelay(environment.endpoint(), environment.network());
-    this.pages = new PageRouter(environment.clock(), environment.random(), outbox, jobs::get);
+    this.pages =
+        new PageRouter(environment.clock(), environment.random(), outbox, jobs::get, reads);
     this.topReads =
         new TopReader(environment.clock(), environment.random(), outbox, jobs::get, this::read);
     this.ranker = new Ranker(environment.clock(), environment.random(), outbox, jobs::get);
@@ -325,7 +326,7 @@ public final class TaskHost {
     } else if (type == MessageType.READ_PROBE_REPLY) {
       ReadProbe probe = ReadProbe.readFrom(message.payload());
       reads.handleProbeReply(message, probe);
-      pages.handleProbeReply(message.origin(), probe);
+      pages.handleProbeReply(message, probe);
     } else if (type.isRowQuery() && (runner == null || !runner.isRestored())) {
       ReadServer.answerQuery(outbox, message, key -> ReadResult.UNAVAILABLE);
     } else if (runner != null) {

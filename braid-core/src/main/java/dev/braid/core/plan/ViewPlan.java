@@ -86,7 +86,16 @@ public record ViewPlan(
 
   public ViewPlan withOutputColumns(List<OutputColumn> newColumns) {
     return new ViewPlan(
-        name, layout, filter, keyColumns, aggregates, newColumns, window, languageVersion, unnests);
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        newColumns,
+        window,
+        languageVersion,
+        unnests,
+        distribution);
   }
 
   public ViewPlan withLanguageVersion(int newVersion) {

@@ -53,7 +53,7 @@ public final class CandidateServer {
       Endpoint origin, RankQuery query, long firstRound, long expiryNanos) {}
 
   private final TaskContext context;
-  private final ViewPlan view;
+
   private final Rows rows;
   private final MessageHeader replyHeader;
   private final Map<RankingPlan, RankingIndex> indexes = new LinkedHashMap<>();
@@ -73,9 +73,9 @@ public final class CandidateServer {
 
   private long nextScanNanos = Long.MIN_VALUE;
 
-  public CandidateServer(TaskContext context, ViewPlan view, Rows rows) {
+  public CandidateServer(TaskContext context, Rows rows) {
     this.context = context;
-    this.view = view;
+
     this.rows = rows;
     this.replyHeader = context.createHeader(MessageType.CANDIDATE_REPLY);
     handlePlacement();
@@ -83,6 +83,7 @@ public final class CandidateServer {
 
   /** Adopts the job's rankings, which an update can replace. */
   public void handlePlacement() {
+    ViewPlan view = getView();
     List<RankingPlan> rankings =
         context.getPlacement().getTopology().plan().rankings().stream()
             .filter(ranking -> ranking.view().equals(view.name()))
@@ -150,7 +151,12 @@ public final class CandidateServer {
   }
 
   private RankingIndex createIndex(RankingPlan ranking) {
-    return new RankingIndex(view, ranking, context.getServices().clock());
+    return new RankingIndex(getView(), ranking, context.getServices().clock());
+  }
+
+  /** An update can append output columns. */
+  private ViewPlan getView() {
+    return context.getTopology().plan().views().get(context.getId().stage());
   }
 
   private boolean needsScan() {

@@ -17,6 +17,8 @@ import java.util.List;
  */
 record KeyRanking(
     TopResult.Status status, List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
+  private static final List<TopResult.Status> STATUSES = List.of(TopResult.Status.values());
+
   static final KeyRanking EXPIRED = new KeyRanking(TopResult.Status.EXPIRED, List.of(), false, 0);
 
   static KeyRanking ofKeys(List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
@@ -27,7 +29,7 @@ record KeyRanking(
 
   static KeyRanking readFrom(ByteReader reader) {
     int statusIndex = reader.readVarInt();
-    if (statusIndex < 0 || statusIndex >= TopResult.Status.values().length) {
+    if (statusIndex < 0 || statusIndex >= STATUSES.size()) {
       throw new FormatException("a key ranking has the unknown status " + statusIndex);
     }
     List<RankedKey> keys = new ArrayList<>();
@@ -35,11 +37,11 @@ record KeyRanking(
       keys.add(RankedKey.readFrom(reader));
     }
     return new KeyRanking(
-        TopResult.Status.values()[statusIndex], keys, reader.readBoolean(), reader.readVarLong());
+        STATUSES.get(statusIndex), keys, reader.readBoolean(), reader.readVarLong());
   }
 
   void writeTo(ByteWriter writer) {
-    writer.writeVarLong(List.of(TopResult.Status.values()).indexOf(status));
+    writer.writeVarLong(STATUSES.indexOf(status));
     writer.writeVarLong(keys.size());
     keys.forEach(entry -> entry.writeTo(writer));
     writer.writeBoolean(hasMoreKeys);

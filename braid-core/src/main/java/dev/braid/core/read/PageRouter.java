@@ -45,6 +45,7 @@ public final class PageRouter {
   private final Clock clock;
   private final RandomGenerator random;
   private final Outbox outbox;
+  private final ReadRouter rowReads;
   private final IntFunction<@Nullable JobPlacement> jobs;
   private final AbandonedQueries abandonedQueries = new AbandonedQueries();
 
@@ -56,7 +57,9 @@ public final class PageRouter {
       Clock clock,
       RandomGenerator random,
       Outbox outbox,
-      IntFunction<@Nullable JobPlacement> jobs) {
+      IntFunction<@Nullable JobPlacement> jobs,
+      ReadRouter rowReads) {
+    this.rowReads = rowReads;
     this.clock = clock;
     this.random = random;
     this.outbox = outbox;
@@ -69,8 +72,7 @@ public final class PageRouter {
         new PendingQueries(
             outbox,
             abandonedQueries,
-            // An export needs one connection at a time, and its pages would load a relay's network.
-            new RelaySelector(outbox.getOrigin().address()),
+            selectRelays(request),
             new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
             readId);
     query.addQuery(
@@ -86,11 +88,14 @@ public final class PageRouter {
     }
   }
 
-  public void handleProbeReply(Endpoint origin, ReadProbe probe) {
-    abandonedQueries.handleProbeReply(origin, probe);
+  public void handleProbeReply(Message message, ReadProbe probe) {
+    Endpoint relayedSender = RelayHeader.findSender(message);
+    abandonedQueries.handleProbeReply(
+        relayedSender == null ? message.origin() : relayedSender, probe);
     PendingPage read = reads.get(probe.readId());
     if (read != null) {
-      read.query.handleProbeReply(probe, /* relay= */ null, clock.getNanos());
+      read.query.handleProbeReply(
+          probe, relayedSender == null ? null : message.origin(), clock.getNanos());
     }
   }
 
@@ -126,5 +131,16 @@ public final class PageRouter {
   private @Nullable Endpoint findOwnerEndpoint(PageRequest request) {
     JobPlacement job = jobs.apply(request.jobId());
     return job == null ? null : job.getEndpoint(request.owner());
+  }
+
+  /**
+   * Reads by prefix take the relays of row reads. An export needs one connection at a time, and its
+   * pages would load a relay's network.
+   */
+  private RelaySelector selectRelays(PageRequest request) {
+    JobPlacement job = jobs.apply(request.jobId());
+    return job == null || request.selection() == null
+        ? new RelaySelector(outbox.getOrigin().address())
+        : rowReads.getRelays(job, request.owner().stage());
   }
 }

@@ -4,6 +4,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,15 +45,20 @@ public final class PageServer {
     @Nullable ReadResult findWindowRefusal(long startMillis);
   }
 
-  private record PendingQuery(Endpoint origin, PageQuery query, PageRead read, long expiryNanos) {}
+  private record PendingQuery(
+      Endpoint origin,
+      MessageHeader replyHeader,
+      PageQuery query,
+      PageRead read,
+      long expiryNanos) {}
 
   private final Outbox outbox;
   private final MessageHeader replyHeader;
-  private final ViewPlan view;
+  private final Supplier<ViewPlan> view;
   private final Rows rows;
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
 
-  public PageServer(Outbox outbox, MessageHeader replyHeader, ViewPlan view, Rows rows) {
+  public PageServer(Outbox outbox, MessageHeader replyHeader, Supplier<ViewPlan> view, Rows rows) {
     this.view = view;
     this.outbox = outbox;
     this.replyHeader = replyHeader;
@@ -60,13 +67,22 @@ public final class PageServer {
 
   public void handleQuery(Message message, long nowNanos) {
     PageQuery query = PageQuery.readFrom(message.payload());
+    RowOrder order = query.selection() == null ? null : query.selection().order();
+    if (order != null && !RowOrder.listColumns(view.get()).contains(order.column())) {
+      // The asking side has learned of an appended column first.
+      return;
+    }
     PendingQuery known = queries.get(query.readId());
     int maxPendingCount =
         query.selection() == null ? MAX_PENDING_COUNT : MAX_PENDING_SELECTION_COUNT;
     if (known != null || queries.size() < maxPendingCount) {
       PageRead read = known != null ? known.read() : startRead(query);
+      Endpoint reader = RelayHeader.findSender(message);
+      MessageHeader header =
+          reader == null ? replyHeader : RelayHeader.addDestination(replyHeader, reader);
       queries.put(
-          query.readId(), new PendingQuery(message.origin(), query, read, nowNanos + EXPIRY_NANOS));
+          query.readId(),
+          new PendingQuery(message.origin(), header, query, read, nowNanos + EXPIRY_NANOS));
     }
   }
 
@@ -84,7 +100,7 @@ public final class PageServer {
       if (page != null) {
         outbox.addMessage(
             query.getValue().origin(),
-            replyHeader,
+            query.getValue().replyHeader(),
             replyHeader.sender(),
             new PageReply(
                 query.getKey(),
@@ -120,7 +136,7 @@ public final class PageServer {
     return selection.limitPage(
         rows.completePage(selection.filterPage(page), completeThroughMillis),
         getRowLimit(query),
-        view);
+        view.get());
   }
 
   private static int getRowLimit(PageQuery query) {

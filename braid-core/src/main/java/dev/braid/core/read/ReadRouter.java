@@ -216,7 +216,7 @@ public final class ReadRouter {
     read.startReplyTimeout(nowNanos);
   }
 
-  private RelaySelector getRelays(JobPlacement job, int view) {
+  RelaySelector getRelays(JobPlacement job, int view) {
     long key = packView(job.getTopology().id(), view);
     RelaySelector relays =
         relaysByView.computeIfAbsent(
