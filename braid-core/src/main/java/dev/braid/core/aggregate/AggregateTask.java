@@ -226,9 +226,15 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       deadline =
           Math.min(
               deadline,
-              candidates.step(nowNanos, mayReadAllKeys(), completeThrough.getTaskMillis()));
+              candidates.step(
+                  nowNanos,
+                  isPublishingAllKeys() && permitsReadsOfAllKeys(),
+                  completeThrough.getTaskMillis()));
     }
-    if (pages.hasQueries() && mayReadAllKeys() && (expiry == null || expiry.isSettled())) {
+    if (pages.hasQueries()
+        && isPublishingAllKeys()
+        && permitsReadsOfAllKeys()
+        && (expiry == null || expiry.isSettled())) {
       deadline = Math.min(deadline, pages.step(nowNanos, completeThrough.getTaskMillis()));
     }
     return deltas.isStarted() ? Math.min(deadline, checkpointer.step(nowNanos)) : deadline;
@@ -403,10 +409,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
   }
 
-  private boolean mayReadAllKeys() {
-    return isPublishingAllKeys()
-        && lostInput.permitsReads()
-        && !completeThrough.isPending(completeThrough.getTaskMillis());
+  private boolean permitsReadsOfAllKeys() {
+    return lostInput.permitsReads() && !completeThrough.isPending(completeThrough.getTaskMillis());
   }
 
   private boolean isDeliveringRows() {

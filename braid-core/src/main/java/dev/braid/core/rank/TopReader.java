@@ -95,7 +95,7 @@ public final class TopReader {
             /* hasWindowSubsets= */ false,
             0,
             Math.max(MIN_ROW_TIMEOUT_NANOS, read.endNanos - clock.getNanos()),
-            request.isEvicted()),
+            request.isEvicted()::getAsBoolean),
         rows -> {
           BestRows sortedRows =
               new BestRows(

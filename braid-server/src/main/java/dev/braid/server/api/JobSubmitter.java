@@ -158,7 +158,9 @@ final class JobSubmitter {
       JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
       StoredJobChecks.checkAddresses(job, moved, topics);
       return (coordinator, callback) ->
-          coordinator.getCommands().resumeJob(moved.withRankingsOf(request.plan()).withFile(request.file()), callback);
+          coordinator
+              .getCommands()
+              .resumeJob(moved.withRankingsOf(request.plan()).withFile(request.file()), callback);
     }
     JobSubmission submission = prepareNewJob(request, cluster);
     return (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback);
