@@ -73,6 +73,7 @@ final class ScriptedJob {
     long bufferBudgetBytes = 64 << 20;
     int maxFetchOffsetCount = 30;
     int backfillRecords = TaskSettings.DEFAULT.backfillRecords();
+    int workerCount = 8;
     int aggregateCount = 2;
     int sinkTaskCount = 2;
     int rackCount = 2;
@@ -507,7 +508,7 @@ final class ScriptedJob {
             options.resultPartitionCount,
             options.sinkTaskCount);
     return new Scenario(
-        new ClusterShape(8, 1, options.rackCount, 3, options.maxClockDrift),
+        new ClusterShape(options.workerCount, 1, options.rackCount, 3, options.maxClockDrift),
         job,
         limits,
         options.storeLatencyNanos,

@@ -25,6 +25,8 @@ final class WorkerRounds {
   /** Five fetches then precede each batch, and add at most a fifth of its interval to freshness. */
   private static final int ROUNDS_PER_FETCH = 2;
 
+  private static final Set<TaskKind> RECEIVER_KINDS = Set.of(TaskKind.AGGREGATE, TaskKind.PARTIAL);
+
   private final KafkaConnectors kafka;
   private final Transport transport;
   private final EventLoop networkLoop;
@@ -48,7 +50,7 @@ final class WorkerRounds {
   void handleAssignment(int loopIndex, HostAssignment assignment) {
     loopsWithReceivers.set(
         loopIndex,
-        assignment.tasks().stream().anyMatch(task -> task.task().kind() != TaskKind.SOURCE));
+        assignment.tasks().stream().anyMatch(task -> RECEIVER_KINDS.contains(task.task().kind())));
     loopsWithSources.set(
         loopIndex,
         assignment.tasks().stream().anyMatch(task -> task.task().kind() == TaskKind.SOURCE));
@@ -82,8 +84,9 @@ final class WorkerRounds {
   }
 
   /**
-   * Returns whether the worker has tasks but no source, in a cluster with rounds. A lost worker's
-   * tasks spread over many such workers, so a warm-up would cost more than the recoveries it helps.
+   * Returns whether the worker receives deltas and has no source, in a cluster with rounds. A lost
+   * worker's tasks spread over many such workers, so a warm-up would cost more than the recoveries
+   * it helps.
    */
   boolean isLightWorker() {
     return roundNanos > 0 && !loopsWithReceivers.isEmpty() && loopsWithSources.isEmpty();
