@@ -417,3 +417,5 @@ A sink's first scan request now reads its last header. `SinkCatchUpTest.failNext
 A result topic that Braid creates is now [compressed](sink-bursts.md). The values of `ResultWriterLimitsIT.commitsALargeBatchUnderAQuotaWhileInputIsRead`,
 `scansUnderAConsumerQuotaThatAdmitsNoFullResponse` and `ScanQuotaIT` repeat one character, so they no longer reached their quotas. These tests now create an uncompressed topic first.
 Their bytes on the wire, quotas and assertions are the same as before.
+- `sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker` was an expected failure of `PublicationDelayTest`. It is now in `PartialFailureScheduleTest`, under the bounds on delays, and
+  makes the other workers clients of that broker, which is [the evidence](health-reports.md#a-cut-from-one-broker) for the cut.

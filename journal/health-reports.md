@@ -62,3 +62,14 @@ That cause was right. A link now stays busy for 4 s after a silence, and the wor
 the threshold for a report, so that the other ends have reported too and the right side is blamed. The short timeout does not apply if either end has stalled, is saturated, or has had
 another link heal during that silence, which is how a healthy worker was once revoked. `FlappingLinkTest` resolves cuts of 0.9 s down and 0.9 s up, 1.4 and 0.4, and 1 and 2, each in
 the third outage. This has run only in simulated time. Outages under 700 ms still move nothing.
+
+## A cut from one broker
+
+| Option | Result |
+| --- | --- |
+| Probe every broker from a sample of workers | Not built. The cut worker must probe it too, so connections would grow with workers times brokers. |
+| Move a task whose partition is unreachable | Not built. A broker's death would restart its tasks, and break P4. |
+| Treat each broker as a service, whose probers are the workers that use it | Chosen. Their normal responses are the evidence, so a healthy cluster sends no probe. |
+
+A write can wait 30 s for a dead follower while other workers' fetches succeed. So only unanswered probes count as silence. A worker that has never reached the broker reports nothing, because a
+broker's limit on new connections would otherwise get the last workers revoked. The connector's side ran against a real broker (`BrokerSilenceIT`), and the revocation only in simulated time.

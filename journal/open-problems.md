@@ -178,7 +178,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - On those machines a kill misses its goal in two of three runs, with up to 2.4 s in the topic. An isolated worker took 4.1 s in the topic in a burst.
 - A coordinator that was cut off or down [reports wrong durations](bugs/recovery-duration-is-wrong.md) in the job's `recoveries`.
 - Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
-- A worker without Kafka loses all its tasks, also those that need no Kafka. One that misses only some brokers keeps all, as do all workers if more than half miss Kafka.
+- A worker without Kafka loses all its tasks, also those that need no Kafka. So does one that misses a broker, unless no other worker uses that broker, or it has never reached it. All keep theirs if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
 - A worker that goes silent together with most coordinators is fenced only once [all of those are back](bugs/replaced-coordinator-never-confirms.md), if one returns as a replacement.
 - Overload sheds no compactions or buffer refills. Starvation on real processes has been tested only by hand.

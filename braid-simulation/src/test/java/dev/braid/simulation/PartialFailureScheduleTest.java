@@ -47,6 +47,17 @@ class PartialFailureScheduleTest {
   }
 
   @Test
+  void sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker() {
+    String machine = job.getMachine(ScriptedJob.SOURCE);
+    String taskName = job.simulation.getTopology().getTaskName(ScriptedJob.SOURCE);
+    job.simulation.getCluster().listWorkers().forEach(worker -> worker.addBroker(taskName));
+
+    faults.cutFromBroker(Cut.of(List.of(machine), FAULT_NANOS), taskName);
+
+    assertTasksLeave(List.of(machine), 5 * SECOND);
+  }
+
+  @Test
   void tasksDoNotReturnDuringAFlappingCut() {
     faults.cutFromWorkers(Cut.of(pathMachines, FAULT_NANOS).withFlapping(3 * SECOND, 2 * SECOND));
     assertTasksLeave(pathMachines, 5 * SECOND);

@@ -17,26 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Known issues in which events are late, although no task on their path has failed. */
 class PublicationDelayTest {
   @Test
-  void sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker() {
-    ScriptedJob job = new ScriptedJob();
-    job.runWithLoad(15 * SECOND, SECOND);
-    var process = job.getLoop(SOURCE).getThread().getProcess();
-    String taskName = job.simulation.getTopology().getTaskName(SOURCE);
-    job.faults.disturbKafka(
-        taskName,
-        "cut one worker off from the leader of partition 0",
-        ServiceFault.ofOutage(
-            request ->
-                request.sender().getProcess().equals(process) && request.target().equals(taskName)),
-        120 * SECOND);
-
-    job.runWithLoad(30 * SECOND, SECOND);
-    job.simulation.runFor(10 * SECOND);
-
-    expectUnpublishedEvents(job, "A worker that misses only some brokers keeps its tasks");
-  }
-
-  @Test
   void sourceReadsItsBacklogDuringAStoreOutage() {
     ScriptedJob job = EmitLimitScheduleTest.createLaggingJob();
     job.produceKeyEvents(600);

@@ -31,8 +31,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -45,8 +48,13 @@ public final class KafkaConnectors implements AutoCloseable {
   /** A task keeps using an evicted client; it only stops sharing requests with later tasks. */
   private static final int MAX_CACHED_TOPIC_COUNT = 1024;
 
+  private static final long SILENCE_SAMPLE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record SilenceSample(long expiryNanos, Map<String, Long> millisByAddress) {}
+
   private final List<KafkaSettings> clientSettings;
   private final Map<KafkaSettings, FetchScheduler> schedulers = new HashMap<>();
+  private final Map<ClientThread, SilenceSample> silenceSamples = new ConcurrentHashMap<>();
   private final FetchBudget fetchBudget;
   private final ResultExecutors executors = ResultExecutors.createExecutors();
   private final Cache<TopicReference, TopicClient> clients = new LRUCache<>(MAX_CACHED_TOPIC_COUNT);
@@ -126,6 +134,10 @@ public final class KafkaConnectors implements AutoCloseable {
     ClientThread thread = selectThread(bootstrapServers);
     thread.execute(
         () -> {
+          silenceSamples.put(
+              thread,
+              new SilenceSample(
+                  System.nanoTime() + SILENCE_SAMPLE_LIFETIME_NANOS, thread.pollSilenceMillis()));
           TopicClient client = findClient(bootstrapServers);
           if (client != null
               && client.metadata().listLiveBrokers().stream()
@@ -141,6 +153,15 @@ public final class KafkaConnectors implements AutoCloseable {
   /** Makes readers at the end of their partition fetch at most once in {@code intervalNanos}. */
   public void setMinLiveFetchInterval(long intervalNanos) {
     schedulers.values().forEach(scheduler -> scheduler.setMinLiveInterval(intervalNanos));
+  }
+
+  /** Returns {@link ClientThread#pollSilenceMillis} as of a recent {@link #probeBrokers}. */
+  public Map<String, Long> collectBrokerSilenceMillis() {
+    Map<String, Long> silences = new TreeMap<>();
+    silenceSamples.values().stream()
+        .filter(sample -> System.nanoTime() - sample.expiryNanos() < 0)
+        .forEach(sample -> silences.putAll(sample.millisByAddress()));
+    return silences;
   }
 
   /** Returns the threads that talk to brokers. */

@@ -56,6 +56,12 @@ final class LinkProxy implements AutoCloseable {
     return transferredBytes.get();
   }
 
+  /** Closes all connections, and refuses new ones until {@link #resetLink}. */
+  void refuseAllConnections() {
+    maxConnectionCount = 0;
+    clients.forEach(client -> Utils.closeQuietly(client, "client"));
+  }
+
   /** Closes all connections and removes the limits. */
   void resetLink() {
     clients.forEach(client -> Utils.closeQuietly(client, "client"));

@@ -112,11 +112,13 @@ final class ServiceReachability {
       SessionHealth session = report.session();
       long steadyNanos = TimeUnit.MILLISECONDS.toNanos(session.measureSteadyMillis(nowNanos));
       long silenceNanos = Math.min(report.silence().getSilenceNanos(), steadyNanos);
+      boolean isOverloaded =
+          isServiceSlow
+              || session.wasRecentlyStarved(nowNanos)
+              || (session.getHealth().isSaturated()
+                  && report.silence().service().kind() == ExternalService.Kind.KAFKA_BROKER);
       if (!session.getHealth().isStarved(report.silence().service().kind().getThread())
-          && report
-              .history()
-              .confirmCut(
-                  silenceNanos, isServiceSlow || session.wasRecentlyStarved(nowNanos), nowNanos)) {
+          && report.history().confirmCut(silenceNanos, isOverloaded, nowNanos)) {
         cutOff.add(session.id);
       }
     }

@@ -1,6 +1,7 @@
 package dev.braid.core.health;
 
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import java.util.List;
@@ -10,7 +11,8 @@ import java.util.stream.Stream;
 /**
  * A service outside the cluster that tasks depend on.
  *
- * @param address a Kafka cluster's bootstrap servers; empty for the object store
+ * @param address a Kafka cluster's bootstrap servers, or one broker's address; empty for the object
+ *     store
  */
 public record ExternalService(Kind kind, String address) {
   public static final ExternalService OBJECT_STORE = new ExternalService(Kind.OBJECT_STORE, "");
@@ -18,7 +20,9 @@ public record ExternalService(Kind kind, String address) {
   /** The store's periods are longer, because its requests cost money and publishing needs none. */
   public enum Kind {
     KAFKA(500),
-    OBJECT_STORE(10_000);
+    OBJECT_STORE(10_000),
+    /** Only the workers whose tasks need a broker probe it, and only while it is silent. */
+    KAFKA_BROKER(750);
 
     private final long probeIntervalNanos;
 
@@ -38,7 +42,7 @@ public record ExternalService(Kind kind, String address) {
 
     /** Returns the thread whose starvation would delay an answer. */
     public WorkerThread getThread() {
-      return this == KAFKA ? WorkerThread.KAFKA : WorkerThread.HEARTBEAT;
+      return this == OBJECT_STORE ? WorkerThread.HEARTBEAT : WorkerThread.KAFKA;
     }
 
     /**
@@ -61,6 +65,9 @@ public record ExternalService(Kind kind, String address) {
   }
 
   public boolean isNeededBy(JobPlan plan, TaskId task) {
+    if (kind == Kind.KAFKA_BROKER) {
+      return task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
+    }
     return switch (task.kind()) {
       case SOURCE -> kind == Kind.OBJECT_STORE || address.equals(plan.source().bootstrapServers());
       case SINK -> address.equals(plan.sinks().get(task.stage()).bootstrapServers());
@@ -70,7 +77,11 @@ public record ExternalService(Kind kind, String address) {
 
   @Override
   public String toString() {
-    return kind == Kind.KAFKA ? "Kafka at " + address : "the object store";
+    return switch (kind) {
+      case KAFKA -> "Kafka at " + address;
+      case KAFKA_BROKER -> "the Kafka broker " + address;
+      case OBJECT_STORE -> "the object store";
+    };
   }
 
   private static ExternalService ofKafka(String bootstrapServers) {

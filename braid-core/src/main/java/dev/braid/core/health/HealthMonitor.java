@@ -7,6 +7,7 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.WorkerSession;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,6 +114,23 @@ public final class HealthMonitor {
     } else if (ownSession != WorkerSession.NONE) {
       quarantine.checkProof(links.listLinks(requiredSessions), silentServices);
     }
+    // A broker that is down must not extend a quarantine, so brokers are no part of the proof.
+    List<SilentService> reportedServices = new ArrayList<>(silentServices);
+    List<Integer> reachedBrokerHashes = new ArrayList<>();
+    prober
+        .collectBrokerSilenceMillis()
+        .forEach(
+            (address, millis) -> {
+              SilentService broker =
+                  new SilentService(
+                      new ExternalService(ExternalService.Kind.KAFKA_BROKER, address),
+                      (int) Math.min(Integer.MAX_VALUE, millis));
+              if (millis == 0) {
+                reachedBrokerHashes.add(address.hashCode());
+              } else if (broker.isOverdue()) {
+                reportedServices.add(broker);
+              }
+            });
     health =
         new WorkerHealth(
             quarantine.getAdmission(),
@@ -123,7 +141,8 @@ public final class HealthMonitor {
             links.countLinks(),
             links.listSilentPeers(),
             probesKafka,
-            silentServices);
+            reportedServices,
+            reachedBrokerHashes);
     return health;
   }
 

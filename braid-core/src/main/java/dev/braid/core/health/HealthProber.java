@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ThrottledException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -42,6 +43,14 @@ public interface HealthProber {
    */
   default int measureStolenPercent() {
     return 0;
+  }
+
+  /**
+   * Returns, by address, for how long each broker that this worker's tasks need has been silent. It
+   * is 0 for one that has just answered.
+   */
+  default Map<String, Long> collectBrokerSilenceMillis() {
+    return Map.of();
   }
 
   /** Returns whether the cores that this process may use have lately had almost no idle time. */

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param roundTripMillis the median round trip to other workers
  * @param linkCount the number of other workers that this one monitors
  * @param probesKafka whether {@code silentServices} covers the Kafka clusters
+ * @param reachedBrokerHashes the hash codes of the addresses of the brokers that have just answered
  */
 public record WorkerHealth(
     Admission admission,
@@ -27,7 +28,8 @@ public record WorkerHealth(
     int linkCount,
     List<SilentPeer> silentPeers,
     boolean probesKafka,
-    List<SilentService> silentServices) {
+    List<SilentService> silentServices,
+    List<Integer> reachedBrokerHashes) {
   public static final int STARVED_STOLEN_PERCENT = 50;
 
   /** The health of a worker that has nothing to report. */
@@ -41,6 +43,7 @@ public record WorkerHealth(
           0,
           List.of(),
           true,
+          List.of(),
           List.of());
 
   private static final int STARVED_LAG_MILLIS = 400;
@@ -99,7 +102,13 @@ public record WorkerHealth(
   }
 
   public boolean probesService(ExternalService service) {
-    return probesKafka || service.kind() != ExternalService.Kind.KAFKA;
+    return switch (service.kind()) {
+      case KAFKA -> probesKafka;
+      case OBJECT_STORE -> true;
+      case KAFKA_BROKER ->
+          reachedBrokerHashes.contains(service.address().hashCode())
+              || silentServices.stream().anyMatch(silent -> silent.service().equals(service));
+    };
   }
 
   /** Returns whether {@code service} has been silent for its cut timeout. */
@@ -138,6 +147,7 @@ public record WorkerHealth(
           output.writeString(silent.service().address());
           output.writeVarLong(silent.silenceMillis());
         });
+    FieldCodec.writeList(writer, reachedBrokerHashes, ByteWriter::writeInt);
   }
 
   public static WorkerHealth readFrom(ByteReader reader) {
@@ -157,7 +167,8 @@ public record WorkerHealth(
                     input.readBoolean(),
                     input.readBoolean())),
         reader.readBoolean(),
-        FieldCodec.readList(reader, WorkerHealth::readSilentService));
+        FieldCodec.readList(reader, WorkerHealth::readSilentService),
+        FieldCodec.readList(reader, ByteReader::readInt));
   }
 
   /** Converts a duration to the unit of this record's fields. */

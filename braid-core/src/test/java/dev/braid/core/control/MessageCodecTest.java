@@ -103,7 +103,8 @@ class MessageCodecTest {
                 List.of(
                     new WorkerHealth.SilentService(ExternalService.OBJECT_STORE, 0),
                     new WorkerHealth.SilentService(
-                        new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000))),
+                        new ExternalService(ExternalService.Kind.KAFKA, "k:9092"), 2000)),
+                List.of(-7, 8)),
             new LeaseStatus(true, List.of(0, 3, 1)));
     ControlMessage.PeerStatus status =
         new ControlMessage.PeerStatus(

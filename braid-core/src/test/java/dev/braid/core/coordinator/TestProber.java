@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.HealthProber;
 import dev.braid.core.health.WorkerThread;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A {@link TestWorker}'s probes. Workers that have tasks exchange packets all the time. */
@@ -22,6 +24,10 @@ final class TestProber implements HealthProber {
   long delayMillis;
 
   final Set<String> probedAddresses = new HashSet<>();
+
+  /** By address, since when each broker that the worker uses is silent, or {@link Clock#NEVER}. */
+  final Map<String, Long> brokerSilenceStartNanos = new TreeMap<>();
+
   int stolenPercent;
   boolean isSaturated;
   int peerProbeCount;
@@ -87,6 +93,15 @@ final class TestProber implements HealthProber {
   @Override
   public boolean isSaturated() {
     return isSaturated;
+  }
+
+  @Override
+  public Map<String, Long> collectBrokerSilenceMillis() {
+    Map<String, Long> silences = new TreeMap<>(brokerSilenceStartNanos);
+    silences.replaceAll(
+        (address, startNanos) ->
+            Math.max(0, cluster.scheduler.getNanos() - startNanos) / 1_000_000);
+    return silences;
   }
 
   private long getDelayNanos() {

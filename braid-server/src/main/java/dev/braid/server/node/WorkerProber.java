@@ -9,6 +9,7 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.transport.Transport;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -62,5 +63,10 @@ record WorkerProber(
   @Override
   public boolean isSaturated() {
     return contention.isSaturated(SystemClock.INSTANCE.getNanos());
+  }
+
+  @Override
+  public Map<String, Long> collectBrokerSilenceMillis() {
+    return kafka.collectBrokerSilenceMillis();
   }
 }

@@ -1,5 +1,8 @@
 package dev.braid.simulation.cluster;
 
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.channel.PacketFormat;
@@ -24,6 +27,9 @@ final class SimulatedProber implements HealthProber {
   private final byte[] emptyPacket;
   private final Map<String, PeerTraffic> trafficByAddress = new LinkedHashMap<>();
 
+  /** By the name of the task whose requests go to it, when each broker has last answered. */
+  private final Map<String, Long> brokerAnswerNanos = new LinkedHashMap<>();
+
   private static final class PeerTraffic {
     boolean hasPackets;
     boolean hasReceipt;
@@ -37,6 +43,36 @@ final class SimulatedProber implements HealthProber {
     emptyPacket = packet.toByteArray();
   }
 
+  void addBroker(String taskName) {
+    brokerAnswerNanos.put(taskName, getNanos());
+  }
+
+  @Override
+  public Map<String, Long> collectBrokerSilenceMillis() {
+    Map<String, Long> silences = new LinkedHashMap<>(brokerAnswerNanos);
+    silences.replaceAll(
+        (taskName, answerNanos) ->
+            getNanos() - answerNanos < SECOND ? 0 : (getNanos() - answerNanos) / MILLISECOND);
+    return silences;
+  }
+
+  private long getNanos() {
+    return cluster.getInfrastructure().context().getNanos();
+  }
+
+  private void sendKafkaProbe(String target, Runnable onAnswer) {
+    cluster
+        .getInfrastructure()
+        .kafka()
+        .getService()
+        .sendRequest(
+            worker.getHeartbeatThread(),
+            "probe",
+            target,
+            () -> true,
+            Callback.of(answer -> onAnswer.run(), failure -> {}));
+  }
+
   void recordTraffic(String address, boolean isPacket, boolean isReceipt) {
     PeerTraffic traffic = trafficByAddress.computeIfAbsent(address, absent -> new PeerTraffic());
     traffic.hasPackets |= isPacket;
@@ -48,15 +84,10 @@ final class SimulatedProber implements HealthProber {
     Infrastructure infrastructure = cluster.getInfrastructure();
     SimulatedThread thread = worker.getHeartbeatThread();
     if (service.kind() == ExternalService.Kind.KAFKA) {
-      infrastructure
-          .kafka()
-          .getService()
-          .sendRequest(
-              thread,
-              "probe",
-              "",
-              () -> true,
-              Callback.of(answer -> onAnswer.run(), failure -> {}));
+      sendKafkaProbe("", onAnswer);
+      for (String taskName : brokerAnswerNanos.keySet()) {
+        sendKafkaProbe(taskName, () -> brokerAnswerNanos.put(taskName, getNanos()));
+      }
     } else {
       HealthProber.probeStore(infrastructure.bucket().openClient(thread, request -> {}), onAnswer);
     }

@@ -97,6 +97,11 @@ public final class WorkerProcess {
     heartbeatThread.post(() -> action.accept(agent));
   }
 
+  /** Makes this worker a client of the broker that gets the requests of {@code taskName}. */
+  public void addBroker(String taskName) {
+    prober.addBroker(taskName);
+  }
+
   SimulatedProber getProber() {
     return prober;
   }

@@ -53,6 +53,19 @@ public final class PartialFaults {
     cutServicePaths(kafka.getReplyPaths(), cut, false);
   }
 
+  /** Cuts the group off from the broker that gets the requests of {@code taskName}. */
+  public void cutFromBroker(Cut cut, String taskName) {
+    recordCut(cut, "the broker of " + taskName, cut.machines());
+    Predicate<Request> isLost =
+        request -> cut.includesThread(request.sender()) && request.target().equals(taskName);
+    simulation
+        .getKafka()
+        .getService()
+        .getRequestPaths()
+        .getFaults()
+        .addFault(PathFault.ofCut(isLost), cut.durationNanos());
+  }
+
   /** Delays and loses the packets that {@code machine} sends to anyone, as netem does. */
   public void degradeInterface(
       String machine, long delayNanos, double lossRate, long durationNanos) {

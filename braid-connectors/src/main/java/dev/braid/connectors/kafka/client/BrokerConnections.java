@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,6 +22,7 @@ import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,7 @@ final class BrokerConnections {
   private final Set<Request> queuedRequests = new LinkedHashSet<>();
   private final Map<RequestClass, ClassState> classStates = new EnumMap<>(RequestClass.class);
   private final Set<InetAddress> failedIpAddresses = new HashSet<>();
+  private final BrokerSilence silence = new BrokerSilence();
   private long reconnectMillis;
 
   // These count the rounds of failures since a connection was last established.
@@ -131,6 +134,35 @@ final class BrokerConnections {
   }
 
   CompletableFuture<AbstractResponse> enqueueRequest(
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
+    CompletableFuture<AbstractResponse> response = addToQueue(requestClass, builder, timeoutMillis);
+    if (requestClass == RequestClass.METADATA || requestClass == RequestClass.CONTROLLER) {
+      Futures.handleOutcome(
+          response, answer -> {}, failure -> silence.recordLookupFailure(getNowMillis()));
+    } else {
+      silence.recordRequestStart();
+      Futures.handleOutcome(
+          response,
+          answer -> silence.recordRequestEnd(/* hasFailed= */ false, getNowMillis()),
+          failure -> silence.recordRequestEnd(/* hasFailed= */ true, getNowMillis()));
+    }
+    return response;
+  }
+
+  /** See {@link BrokerSilence#pollSilenceMillis}. */
+  OptionalLong pollSilenceMillis() {
+    return silence.pollSilenceMillis(getNowMillis(), this::sendProbe);
+  }
+
+  private void sendProbe() {
+    Futures.ignoreOutcome(
+        addToQueue(
+            RequestClass.METADATA,
+            new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
+            ClientThread.REQUEST_TIMEOUT_MILLIS));
+  }
+
+  private CompletableFuture<AbstractResponse> addToQueue(
       RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
     lastSubmissionMillis = getNowMillis();
     Request request =
@@ -345,6 +377,7 @@ final class BrokerConnections {
 
   private void handleResponse(Connection connection, ClientResponse response) {
     if (response.hasResponse()) {
+      silence.recordResponse(response.responseBody().throttleTimeMs(), response.receivedTimeMs());
       // The broker runs, so a connection that stays silent has a fault of its own.
       long closeMillis = response.receivedTimeMs() + ClientThread.REQUEST_TIMEOUT_MILLIS;
       for (Connection stalled : stalledConnections) {

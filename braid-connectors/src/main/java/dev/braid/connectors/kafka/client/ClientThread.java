@@ -146,6 +146,14 @@ public final class ClientThread implements Executor, AutoCloseable {
     return connections.hasRecentThrottledResponse(broker);
   }
 
+  /**
+   * Probes the silent brokers that requests are waiting for, and returns each one's silence by its
+   * address. A broker that has just answered has 0.
+   */
+  public Map<String, Long> pollSilenceMillis() {
+    return connections.pollSilenceMillis();
+  }
+
   /** Returns {@code HOST:PORT}, which identifies a broker across clusters, unlike its id. */
   public static String formatAddress(Node broker) {
     return broker.host() + ":" + broker.port();

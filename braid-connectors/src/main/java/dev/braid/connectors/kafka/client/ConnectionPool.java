@@ -47,6 +47,14 @@ final class ConnectionPool {
     return connections != null && connections.hasRecentThrottledResponse();
   }
 
+  Map<String, Long> pollSilenceMillis() {
+    Map<String, Long> silences = new HashMap<>();
+    brokersByAddress.forEach(
+        (address, connections) ->
+            connections.pollSilenceMillis().ifPresent(millis -> silences.put(address, millis)));
+    return silences;
+  }
+
   void dispatchRequests() {
     brokersByAddress.values().forEach(BrokerConnections::dispatchRequests);
   }
