@@ -37,3 +37,16 @@ Twelve real workers ran the main job at 5,000 events/s, four on each of three co
 My first attempt moved nothing in either build. The kernel schedules each session as one group, so 40 busy processes of one session took no more than one worker.
 
 The price is that a saturated worker that goes silent is noticed after 1.8 s in place of 1.05, and its cut after 3 s in place of 1.5. A lossy worker that is also saturated keeps its tasks up to a round trip of 500 ms.
+
+## On 272 real workers
+
+With the rules above, 3 workers were relieved where 55 had been, and 73 tasks moved without a fault. P3 and P4 still failed. The changes in this table have run only in simulated time.
+
+| Finding | Change |
+| --- | --- |
+| Of the 54 one-core machines with a sink, 49 were at least 97% busy. Of the 66 without one, 4 were, and their median was 65%. The source workers' machines had a median of 39%. In that run every owner still fed 17 sinks. | Sinks run on the large source workers. |
+| Workers that used 0.19 cores counted as overloaded, because their loop waited for the core. Their sinks and owners moved, and the targets became the slowest machines. | In a large cluster, only a worker's own load causes such moves. |
+| A source worker was relieved during the job's start, for round trips of 240 ms. | From 128 workers on, all need 500 ms. |
+| Writes of the state took up to 25 s, and tasks that moved to replacements waited up to 6 s for theirs. | A slow write suspends rebalancing. |
+
+The other two relieved workers had round trips of 2.7 s and a thread lag of 7 s, and were later revoked.

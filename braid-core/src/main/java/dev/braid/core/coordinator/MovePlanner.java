@@ -53,6 +53,15 @@ final class MovePlanner {
   /** See {@link Rebalancer#isPaced}. All targets get their batches in one write. */
   private static final long PACED_BATCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A task that has moved to one replacement does not move on to the next for this long. */
+  private static final long PACED_COOL_DOWN_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /**
+   * A longer gap between two rounds means that a write was slow, or that another coordinator has
+   * planned. A moving task is down for one write, so paced rebalancing then waits for the delay.
+   */
+  private static final long MAX_ROUND_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** Planning reads all placements, so while nothing changes it pauses: for 1 s at 40,000 tasks. */
   private static final long IDLE_NANOS_PER_TASK = 25_000;
 
@@ -75,10 +84,13 @@ final class MovePlanner {
   /** By worker id, when a session was last revoked that had not lasted for the delay. */
   private final Map<String, Long> earlyLossNanosByWorkerId = new HashMap<>();
 
+  private final Map<Long, Long> coolDownEndNanosByTask = new HashMap<>();
   private Set<Integer> impairedSessionIds = Set.of();
   private long lastRevocationNanos = Clock.NEVER;
   private boolean hasChurn;
   private long nextPlanningNanos;
+  private long lastRoundNanos;
+  private long suspensionEndNanos = Long.MIN_VALUE;
   private long nextBatchNanos = Long.MIN_VALUE;
   private int rebalanceRoundCount;
 
@@ -173,6 +185,10 @@ final class MovePlanner {
       StateDraft draft,
       Function<ClusterState, List<WorkerSession>> listCandidates,
       Set<Integer> newImpairedSessionIds) {
+    if (clock.getNanos() - lastRoundNanos > MAX_ROUND_GAP_NANOS) {
+      suspensionEndNanos = clock.getNanos() + delayNanos;
+    }
+    lastRoundNanos = clock.getNanos();
     if (!draft.isEmpty() || !detector.hasObservedAllWorkers()) {
       // Recoveries and operations come first, and their writes stay small.
       return;
@@ -353,8 +369,18 @@ final class MovePlanner {
     if (targets.isEmpty() || clock.getNanos() < nextBatchNanos) {
       return;
     }
+    coolDownEndNanosByTask.values().removeIf(endNanos -> endNanos <= clock.getNanos());
     Rebalancer rebalancer =
-        new Rebalancer(round.state(), round.candidates(), loads, canMove, donorFactor);
+        new Rebalancer(
+            round.state(),
+            round.candidates(),
+            loads,
+            canMove.and(task -> !coolDownEndNanosByTask.containsKey(task.getKey())),
+            donorFactor);
+    if (rebalancer.isPaced() && clock.getNanos() < suspensionEndNanos) {
+      nextBatchNanos = suspensionEndNanos;
+      return;
+    }
     // Each target costs a pass over all tasks, even if it can take none. So they take turns.
     Collections.rotate(targets, rebalanceRoundCount++ % targets.size() * MAX_REBALANCE_TARGETS);
     for (WorkerSession target :
@@ -379,6 +405,9 @@ final class MovePlanner {
     }
     if (rebalancer.isPaced() && round.draft().countTaskUpdates() > 0) {
       nextBatchNanos = clock.getNanos() + PACED_BATCH_INTERVAL_NANOS;
+      for (TaskPlacement task : round.draft().createChange().tasks()) {
+        coolDownEndNanosByTask.put(task.getKey(), clock.getNanos() + PACED_COOL_DOWN_NANOS);
+      }
     }
   }
 

@@ -28,6 +28,9 @@ enum Symptom {
 
   private static final int MIN_IGNORED_PEAK_COUNT = 3;
 
+  /** Among this many, a source worker's handshakes alone delay its round trips, as at a start. */
+  private static final int LARGE_CLUSTER_WORKER_COUNT = 128;
+
   private final int threshold;
   private final int saturatedThreshold;
   private final int confirmationMillis;
@@ -72,7 +75,10 @@ enum Symptom {
     long saturatedLimit =
         Math.max(
             peakLimit, saturatedThreshold * (isClusterSaturated ? SATURATED_CLUSTER_FACTOR : 1L));
-    long unsaturatedLimit = isClusterSaturated ? peakLimit : 0;
+    long unsaturatedLimit =
+        sessions.size() >= LARGE_CLUSTER_WORKER_COUNT
+            ? Math.max(peakLimit, saturatedThreshold)
+            : isClusterSaturated ? peakLimit : 0;
     return outliers.stream()
         .filter(
             session ->

@@ -107,6 +107,10 @@ final class ClusterLoad {
     return sourcePool != null;
   }
 
+  boolean isPooled(Stage stage) {
+    return sourcePool != null && sourcePool.hostsKind(stage.getKind());
+  }
+
   boolean isInSourcePool(WorkerLoad worker) {
     return sourcePool != null && sourcePool.contains(worker);
   }
@@ -116,10 +120,12 @@ final class ClusterLoad {
     if (sourcePool == null) {
       return listWorkers();
     }
-    if (stage.getKind() != TaskKind.SOURCE) {
+    if (!isPooled(stage)) {
       return sourcePool.getReceivers();
     }
-    return isLost ? sourcePool.getLostSourceTargets() : sourcePool.getNewSourceTargets();
+    return isLost || stage.getKind() == TaskKind.SINK
+        ? sourcePool.getLostSourceTargets()
+        : sourcePool.getNewSourceTargets();
   }
 
   TaskCost getCost(TaskPlacement placement) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the tasks that bring new workers up to their share, which is the mean number of tasks for
  * their capacity, rounded down. No worker is taken below its own share, so no task has to move
- * back. The members of a {@link SourcePool} share only the sources, and only among themselves.
+ * back. The members of a {@link SourcePool} share their tasks only among themselves.
  */
 public final class Rebalancer {
   private static final int MAX_PACED_BATCH_SIZE = 2;
@@ -123,8 +123,10 @@ public final class Rebalancer {
       WorkerLoad receiver, Predicate<TaskPlacement> hasRunOnTarget) {
     Choice best = null;
     for (Stage stage : load.getStages()) {
-      boolean isPooled = load.isLargeCluster() && stage.getKind() == TaskKind.SOURCE;
-      if (isPooled != load.isInSourcePool(receiver)) {
+      boolean isMember = load.isInSourcePool(receiver);
+      // An empty worker stays in the pool only if its first task is a source.
+      if (load.isPooled(stage) != isMember
+          || (isMember && !receiver.hostsSource() && stage.getKind() != TaskKind.SOURCE)) {
         continue;
       }
       double receiverDensity = (stage.countTasks(receiver) + 1) / receiver.getCapacity();

@@ -1,5 +1,6 @@
 package dev.braid.core.placement;
 
+import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,13 +12,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * The few workers of a large cluster that run sources, and no other tasks. One that has a source is
+ * The few workers of a large cluster that run sources, and no owners. One that has a source is
  * connected to all workers, so each is a spare for the others. See journal/source-pool.md.
  */
 final class SourcePool {
   private static final int MIN_SIZE = 32;
   private static final int WORKERS_PER_MEMBER = 20;
 
+  private final boolean hostsSinks;
   private final List<WorkerLoad> connectedMembers;
   private final List<WorkerLoad> members;
   private final Set<WorkerLoad> memberSet;
@@ -48,6 +50,7 @@ final class SourcePool {
     boolean hasLargeWorkers = 2 * largeCount >= Math.min(MIN_SIZE, sourceCount) && largeCount > 0;
     long maxSize = Math.max(MIN_SIZE, sessions.size() / WORKERS_PER_MEMBER);
     long size = Math.min(sourceCount, hasLargeWorkers ? Math.min(maxSize, largeCount) : maxSize);
+    hostsSinks = hasLargeWorkers && 2 * size >= MIN_SIZE;
     int missingCount = (int) Math.max(0, size - sourceSessionIds.size());
 
     connectedMembers = candidates.stream().filter(WorkerLoad::hostsSource).toList();
@@ -76,6 +79,14 @@ final class SourcePool {
     }
     List<WorkerLoad> others = candidates.stream().filter(worker -> !contains(worker)).toList();
     receivers = 2 * others.size() >= candidates.size() ? others : candidates;
+  }
+
+  /**
+   * Returns whether tasks of {@code kind} run on the members. A sink costs more than all of a small
+   * worker's owners, and large members are connected to Kafka and to those owners already.
+   */
+  boolean hostsKind(TaskKind kind) {
+    return kind == TaskKind.SOURCE || (kind == TaskKind.SINK && hostsSinks);
   }
 
   boolean contains(WorkerLoad worker) {

@@ -24,8 +24,14 @@ public final class TaskPlacer {
   /** Moving a lighter task would not be worth its pause. */
   private static final double MIN_RELIEF_CORES = 0.005;
 
+  /**
+   * Below this, a worker of a large cluster mostly waits for a core. Its tasks are too small a part
+   * of the machine's load for their moves to help. See journal/saturated-clusters.md.
+   */
+  private static final double MIN_OWN_UTILIZATION = 0.6;
+
   private final ClusterLoad load;
-  private final Map<Boolean, TargetSelector> selectorsBySourceFlag = new TreeMap<>();
+  private final Map<TaskKind, TargetSelector> selectorsByKind = new TreeMap<>();
 
   private record SelectedTask(Stage stage, TaskPlacement placement, TaskCost cost) {
     static final Comparator<SelectedTask> HEAVIEST_FIRST =
@@ -106,6 +112,9 @@ public final class TaskPlacer {
   public List<TaskPlacement> relieveWorker(
       int sessionId, Predicate<TaskPlacement> canMove, int maxTaskCount) {
     WorkerLoad worker = Objects.requireNonNull(load.findWorker(sessionId));
+    if (load.isLargeCluster() && worker.computeOwnUtilization() < MIN_OWN_UTILIZATION) {
+      return List.of();
+    }
     List<SelectedTask> tasks =
         streamTasks(task -> task.session() == sessionId && canMove.test(task))
             .filter(task -> task.cost().totalCores() >= MIN_RELIEF_CORES)
@@ -149,9 +158,11 @@ public final class TaskPlacer {
   private Optional<TaskPlacement> assignByLoad(SelectedTask task, Cause cause) {
     Stage stage = task.stage();
     TargetSelector selector =
-        selectorsBySourceFlag.computeIfAbsent(
-            stage.getKind() == TaskKind.SOURCE,
-            isSource ->
+        selectorsByKind.computeIfAbsent(
+            load.isPooled(stage) || stage.getKind() == TaskKind.SOURCE
+                ? stage.getKind()
+                : TaskKind.AGGREGATE,
+            kind ->
                 new TargetSelector(
                     load,
                     load.listTargets(

@@ -118,6 +118,13 @@ final class WorkerLoad {
     return Math.max(coreUtilization, loopUtilizations[loop]);
   }
 
+  /** Returns the utilization of its cores or its busiest loop, without the wait for a core. */
+  double computeOwnUtilization() {
+    return Math.max(
+        coreUtilization,
+        Arrays.stream(loopUtilizations).max().orElseThrow() * measurement.cpuShare());
+  }
+
   /** Returns the capacity that is free for restores. */
   double computeSpareCapacity() {
     double headroom =

@@ -75,6 +75,40 @@ class LargeClusterTest {
     cluster.runUntil(() -> replacement.epochs.size() == 200 / 32, 10_000);
   }
 
+  @Test
+  void slowWriteOfTheStateSuspendsRebalancingForAMinute() {
+    cluster.checksEpochs = false;
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 200, WORKER_COUNT));
+    cluster.awaitRunningJob(10_000);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(2000);
+    TestWorker replacement = cluster.startWorker(0);
+    cluster.runUntil(() -> !replacement.epochs.isEmpty(), 80_000);
+
+    cluster.store.getLatencyMillis = process -> 1500;
+    cluster.runFor(5000);
+    cluster.store.getLatencyMillis = process -> TestStore.LATENCY_MILLIS;
+
+    cluster.assertHoldsFor(50_000, () -> replacement.epochs.size() <= 3);
+    cluster.runUntil(() -> replacement.epochs.size() == 200 / 32, 30_000);
+  }
+
+  @Test
+  void roundTripBelowHalfASecondRelievesNobody() {
+    cluster.checksEpochs = false;
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 32, WORKER_COUNT));
+    cluster.awaitRunningJob(10_000);
+    TestWorker worker = cluster.workers.get(0);
+    worker.prober.delayMillis = 240;
+    cluster.assertHoldsFor(12_000, () -> !worker.epochs.isEmpty());
+
+    worker.prober.delayMillis = 600;
+
+    cluster.runUntil(worker.epochs::isEmpty, 10_000);
+  }
+
   private static long measureReceivedBytes(TestWorker worker, Runnable period) {
     long startBytes = worker.receivedBytes;
     period.run();

@@ -155,7 +155,7 @@ class TaskPlacerTest {
     revokeAndPlace(session -> session.id() <= 40);
 
     assertThat(state.listPlacements())
-        .allMatch(task -> (task.task().kind() == TaskKind.SOURCE) == (task.session() > 240));
+        .allMatch(task -> usesKafka(task.task()) == (task.session() > 240));
   }
 
   @Test
@@ -177,8 +177,12 @@ class TaskPlacerTest {
     addSourceWorkers(1);
     addWorkers(1, 1, 1);
 
-    assertThat(rebalanceTasks(273)).hasSize(2).allMatch(task -> task.kind() == TaskKind.SOURCE);
-    assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(task -> task.kind() == TaskKind.SOURCE);
+    assertThat(rebalanceTasks(273))
+        .map(TaskId::kind)
+        .hasSize(4)
+        .startsWith(TaskKind.SOURCE)
+        .allMatch(kind -> kind == TaskKind.SOURCE || kind == TaskKind.SINK);
+    assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(TaskPlacerTest::usesKafka);
   }
 
   @ParameterizedTest
@@ -209,6 +213,20 @@ class TaskPlacerTest {
     addWorkers(rackSize, 1, 1);
     IntStream.rangeClosed(1, rackSize).forEach(index -> rebalanceTasks(workerCount + 32 + index));
     assertThat(countWorkerAndSinkPairs()).isLessThan(pairCount + lostCount / 4);
+  }
+
+  @Test
+  void workerOfALargeClusterIsRelievedOfItsOwnLoadButNotOfItsWaitForACore() {
+    startMixedCluster();
+    reportLoad(1, SPEED, task -> 0.045);
+    assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isNotEmpty();
+
+    reportLoad(1, SPEED, task -> 0.006);
+    List<TaskLoad> tasks = loads.findWorker(1).tasks();
+    loads.recordMeasurement(1, new LoadMeasurement(SPEED, 1, 0.125, 0, 0, 0.8, tasks), state);
+
+    assertThat(loads.findWorker(1).computeUtilization()).isGreaterThan(0.9);
+    assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
   }
 
   @Test
@@ -334,8 +352,9 @@ class TaskPlacerTest {
     assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
   }
 
-  /** The sessions from 241 to 272 are large, and have two sources each. */
+  /** The sessions from 241 to 272 are large, and have two sources and two sink tasks each. */
   private void startMixedCluster() {
+    sinkTaskCount = 32;
     addWorkers(240, 24, 1);
     addSourceWorkers(32);
     addJob(64, 2400);
@@ -366,6 +385,10 @@ class TaskPlacerTest {
                 List.of(task.session(), task.task().stage(), task.task().index() % sinkTaskCount))
         .distinct()
         .count();
+  }
+
+  private static boolean usesKafka(TaskId task) {
+    return task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
   }
 
   private TaskPlacer createPlacer() {
