@@ -35,3 +35,8 @@ The median small machine was 82% busy, of which 16 points were stolen, and 25 of
 A local measurement had predicted a p99 of 450 ms, but its owners had only four senders, and loopback has no tunnel.
 
 Profiles and counts by connection were recorded too, but exceeded the size limit of the download, which I noticed only after the machines were gone.
+
+## Run 2, on e7a5ac7c
+
+49 of the 54 machines with a sink had been saturated, and 4 of the 66 others. Each owner had fed 17 sink tasks. Sinks now run on the source workers, each owner feeds one, and sources fetch and ping less often.
+Writes of the cluster state had taken 5 to 25 s on two MinIO servers, so this run has one server with their 8 cores. The question is whether that frees the small machines enough for P3 and P4.

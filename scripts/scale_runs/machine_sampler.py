@@ -23,7 +23,8 @@ def read_event_counts() -> list[int]:
     """Returns the context switches, and the TCP segments that were sent and received."""
     stat = Path("/proc/stat").read_text().split()
     lines = Path("/proc/net/snmp").read_text().splitlines()
-    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:"))))
+    names, values = (line.split() for line in lines if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values))
     return [int(stat[stat.index("ctxt") + 1]), int(tcp["OutSegs"]), int(tcp["InSegs"])]
 
 
