@@ -32,3 +32,9 @@ calculation, and a read scans 1/4,096 of an owner's state besides the prefix. Ne
 - The owner first kept the view's plan from its start. An update can append an output column without a restart, so
   it now takes the current plan.
 - Reads by prefix first went directly to the owners, which would have connected every pair of workers. They take the relays now.
+
+## Measurements
+
+[The manual](../docs/rankings.md#measured-latency) has the latencies. All 12,120 timed replies equalled sums that a Python script computed from the same
+events. The client was closed-loop, so the figures say nothing about stalls under load. The cost of a ranking for ingest, and that of the
+header's branch for other views, were not measured.
