@@ -2,8 +2,10 @@ package dev.braid.core.read;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.task.SendIntervals;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The results that one read has so far, and its timers. */
 final class PendingRead {
@@ -25,10 +28,13 @@ final class PendingRead {
    */
   static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A relayed query and its reply can each wait for a round at two workers. */
+  private static final int ROUNDS_PER_REPLY = 4;
+
   /**
    * On a busy event loop, a query to a local owner and its reply can each wait in the inbox for
    * longer than the timeout. So a reply is missing only once the loop has twice handled all entries
-   * that were queued, after {@link #REPLY_TIMEOUT_NANOS}.
+   * that were queued, after the reply timeout.
    */
   private static final int INBOX_PASS_COUNT = 2;
 
@@ -45,6 +51,7 @@ final class PendingRead {
   private final Set<TaskId> responsiveOwners = new HashSet<>();
 
   private final long startNanos;
+  private final long replyTimeoutNanos;
   private long largeRowBytes;
   private boolean endsEarly;
   private int unavailableCount;
@@ -54,7 +61,12 @@ final class PendingRead {
   private int remainingInboxPassCount = INBOX_PASS_COUNT;
 
   PendingRead(
-      ReadRequest request, Consumer<List<ReadResult>> onResults, long nowNanos, MemoryPool memory) {
+      ReadRequest request,
+      Consumer<List<ReadResult>> onResults,
+      long nowNanos,
+      long replyTimeoutNanos,
+      MemoryPool memory) {
+    this.replyTimeoutNanos = replyTimeoutNanos;
     this.memory = memory;
     this.request = request;
     this.onResults = onResults;
@@ -63,6 +75,14 @@ final class PendingRead {
     this.progressNanos = nowNanos;
     this.unavailableCount = results.length;
     Arrays.fill(results, ReadResult.UNAVAILABLE);
+  }
+
+  /** Returns {@link #REPLY_TIMEOUT_NANOS} plus the delay of the rounds in the job's cluster. */
+  static long computeReplyTimeoutNanos(@Nullable JobPlacement job) {
+    return REPLY_TIMEOUT_NANOS
+        + (job == null
+            ? 0
+            : ROUNDS_PER_REPLY * SendIntervals.computeRoundNanos(job.countWorkers()));
   }
 
   ReadRequest getRequest() {
@@ -79,7 +99,7 @@ final class PendingRead {
   }
 
   void startReplyTimeout(long nowNanos) {
-    retryNanos = nowNanos + REPLY_TIMEOUT_NANOS;
+    retryNanos = nowNanos + replyTimeoutNanos;
   }
 
   void recordReply(TaskId owner, ReadReply reply, long nowNanos) {
@@ -102,11 +122,11 @@ final class PendingRead {
   }
 
   /**
-   * Returns whether the read has got no result for {@link #REPLY_TIMEOUT_NANOS}, and is not queued
-   * behind other reads at an owner that {@code isOwnerAnswering}.
+   * Returns whether the read has got no result for its reply timeout, and is not queued behind
+   * other reads at an owner that {@code isOwnerAnswering}.
    */
   boolean isStalled(long nowNanos, Predicate<TaskId> isOwnerAnswering) {
-    return nowNanos - progressNanos >= REPLY_TIMEOUT_NANOS
+    return nowNanos - progressNanos >= replyTimeoutNanos
         && !mayHaveQueuedReply()
         && queriesByOwner.keySet().stream()
             .noneMatch(owner -> !responsiveOwners.contains(owner) && isOwnerAnswering.test(owner));
@@ -123,7 +143,7 @@ final class PendingRead {
   }
 
   long getInboxPassNanos() {
-    return remainingInboxPassCount == 0 ? Clock.NEVER : startNanos + REPLY_TIMEOUT_NANOS;
+    return remainingInboxPassCount == 0 ? Clock.NEVER : startNanos + replyTimeoutNanos;
   }
 
   void finishInboxPass() {
@@ -139,7 +159,7 @@ final class PendingRead {
       return Clock.NEVER;
     }
     return startNanos
-        + Math.max(request.timeoutNanos(), queriesByOwner.isEmpty() ? 0 : REPLY_TIMEOUT_NANOS);
+        + Math.max(request.timeoutNanos(), queriesByOwner.isEmpty() ? 0 : replyTimeoutNanos);
   }
 
   /**
@@ -150,7 +170,7 @@ final class PendingRead {
     queriesByOwner.forEach(
         (owner, queries) -> {
           if (!responsiveOwners.contains(owner)) {
-            queries.abandonQueries(nowNanos - REPLY_TIMEOUT_NANOS / 2, nowNanos);
+            queries.abandonQueries(nowNanos - replyTimeoutNanos / 2, nowNanos);
           }
         });
   }

@@ -94,7 +94,9 @@ public final class ReadRouter {
 
   public void startRead(ReadRequest request, Consumer<List<ReadResult>> onResults) {
     long readId = nextReadId++;
-    PendingRead read = new PendingRead(request, onResults, clock.getNanos(), memory);
+    long replyTimeoutNanos = PendingRead.computeReplyTimeoutNanos(jobs.apply(request.jobId()));
+    PendingRead read =
+        new PendingRead(request, onResults, clock.getNanos(), replyTimeoutNanos, memory);
     reads.put(readId, read);
     sendQueries(readId, read);
     scheduleSweep(read);
@@ -126,7 +128,8 @@ public final class ReadRouter {
     RelaySelector relays = relaysByView.get(packView(message.header().jobId(), owner.stage()));
     if (relay != null
         && relays != null
-        && nowNanos - probe.sendNanos() < PendingRead.REPLY_TIMEOUT_NANOS) {
+        && nowNanos - probe.sendNanos()
+            < PendingRead.computeReplyTimeoutNanos(jobs.apply(message.header().jobId()))) {
       relays.preferRelay(relay);
     }
     PendingRead read = reads.get(probe.readId());
