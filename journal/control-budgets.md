@@ -42,6 +42,11 @@ The restart of the writing coordinator lapsed no lease with 400 workers and TLS.
 | Several network threads | Not built. One takes 30% with TLS. |
 | Both loops in rounds of 5 ms, and planning rounds 20 ms apart | Chosen. With the budget, an idle coordinator fell from 0.45 cores to between 0.28 and 0.35. |
 
+The loops' rounds first began at 400 workers, and reached 5 ms at 2,000. They now do so at 50 and 250. In one pair of runs with 272 workers, three coordinators and TLS, a coordinator's wake-ups fell from about 1,700 a second to 550.
+Its network thread hardly changed in the first minute (13%), and later took 8% in place of 12 to 15%. The saturated start lapsed 334 leases, and 31 without the rounds.
+
+On virtual machines, that thread took 21% with 272 real workers and no rounds. Here it takes 13% then, and 30% with 2,000, which suggests about 50% there. With a constant cost for each heartbeat it would be 93%.
+
 `EventLoop.setRoundInterval` was written at the same time, and paces only sockets. It could replace `CoordinatorRounds`, which was not tried.
 
 ## Long steps still end the grants

@@ -221,6 +221,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 ## Scale
 
 - No start among 2,000 stubs has been [free of lapses](control-budgets.md#whose-lapses-they-were), because each saturated its 4 cores. Three coordinators with TLS need a run on 16 or more.
+- A coordinator has one network thread. On virtual machines, 2,000 workers would take [an estimated 50 to 93%](control-budgets.md#heartbeats-and-rounds) of it.
+- While the store takes seconds for a write of `cluster/state`, all coordinators write at once, and may delay each other.
 - A control step of over 1 s [stops grants](control-budgets.md#long-steps-still-end-the-grants).
 - With 2,000 workers, the first status and an overview that is not cached take 200 to 380 ms. `braid backup` still sends each worker a request for every poll.
 - Nothing limits the bytes of the snapshots that a coordinator sends when thousands of workers ask at once.

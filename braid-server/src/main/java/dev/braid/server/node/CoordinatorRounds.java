@@ -8,8 +8,10 @@ import java.util.concurrent.locks.LockSupport;
  * heartbeat that causes it. An iteration that takes longer than the spacing is followed at once.
  */
 final class CoordinatorRounds {
-  /** 5 ms at 2,000 workers, in which 40 heartbeats arrive. */
-  private static final long SPACING_PER_WORKER_NANOS = 2_500;
+  private static final long SPACING_PER_WORKER_NANOS = 20_000;
+
+  /** It is reached with 250 workers. With 2,000, 40 heartbeats arrive in this time. */
+  private static final long MAX_SPACING_NANOS = 5_000_000;
 
   /** Below this, too few heartbeats would share an iteration. */
   private static final long MIN_SPACING_NANOS = 1_000_000;
@@ -18,7 +20,8 @@ final class CoordinatorRounds {
 
   /** Blocks the calling loop until its next iteration may start. */
   void waitForNextRound(ClusterState state) {
-    long spacingNanos = state.getSessions().size() * SPACING_PER_WORKER_NANOS;
+    long spacingNanos =
+        Math.min(MAX_SPACING_NANOS, state.getSessions().size() * SPACING_PER_WORKER_NANOS);
     if (spacingNanos >= MIN_SPACING_NANOS) {
       LockSupport.parkNanos(startNanos + spacingNanos - System.nanoTime());
       startNanos = System.nanoTime();
