@@ -17,13 +17,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Derives batches again that the output buffer lacks (R3). It always works on the lowest offset
- * that a receiver waits for, so all who wait share one pass. Decoding runs off the event loop, in
- * pieces, several at a time while the {@link ChunkBudget} allows it. With nobody waiting, it
- * refills the buffer of a restarted source.
+ * that a receiver waits for, so all who wait share one pass, unless the views take {@link
+ * BackfillTurns}. Decoding runs off the event loop, in pieces, several at a time while the {@link
+ * ChunkBudget} allows it. With nobody waiting, it refills the buffer of a restarted source.
  */
 final class Backfill {
   private static final long NONE = Long.MAX_VALUE;
@@ -70,6 +71,7 @@ final class Backfill {
   private final PoolAccount memory;
   private final DecodingLimits limits;
   private final PartitionGaps gaps;
+  private final BackfillTurns turns;
 
   /** Where this epoch began to read. */
   private final long liveStartOffset;
@@ -92,6 +94,9 @@ final class Backfill {
   private final ArrayDeque<Long> requestedBlocks = new ArrayDeque<>(0);
 
   private Runnable onHotSetInserted = () -> {};
+
+  /** The view for which the next piece is derived. */
+  private int pieceView = BackfillTurns.ALL_VIEWS;
 
   private int permitCount;
   private long refillNanos;
@@ -116,6 +121,7 @@ final class Backfill {
     this.listener = listener;
     this.context = context;
     this.receivers = receivers;
+    this.turns = new BackfillTurns(context, receivers);
     this.sender = sender;
     this.buffer = buffer;
     this.hotSets = new BackfillHotSets(context.getTopology(), context.getId().index(), history);
@@ -180,6 +186,8 @@ final class Backfill {
     }
     buffer.pinRange(0, 0);
     pinnedBytes = 0;
+    pieceView =
+        turns.selectView(nowNanos, buffer.hasEvicted(), view -> findViewOffset(view) != NONE);
     long waitedOffset = findWaitedOffset();
     long offset = waitedOffset != NONE ? waitedOffset : findRefillOffset(nowNanos);
     if (offset != NONE) {
@@ -248,7 +256,14 @@ final class Backfill {
   }
 
   private long findRecoveryOffset() {
-    return findLowestMissingOffset(receiver -> !receivers.isRestoring(receiver));
+    return findViewOffset(pieceView);
+  }
+
+  private long findViewOffset(int view) {
+    return findLowestMissingOffset(
+        receiver ->
+            !receivers.isRestoring(receiver)
+                && (view == BackfillTurns.ALL_VIEWS || receivers.getView(receiver) == view));
   }
 
   /**
@@ -409,6 +424,16 @@ final class Backfill {
     cuts.add(toOffset);
     piece.memoryBytes = reader.getPieceBytes() + limits.getWorkingBytes();
     pieces.add(piece);
+    turns.recordPiece(context.getNanos());
+    // The detector of missing hot sets has to see every view.
+    if (pieceView != BackfillTurns.ALL_VIEWS && isWaitedFor && hotSets.isInHistory(fromOffset)) {
+      int view = pieceView;
+      pieceBuilder.restrictToView(
+          view,
+          IntStream.range(0, receivers.size())
+              .filter(receiver -> receivers.getView(receiver) != view)
+              .toArray());
+    }
     context.computeInBackground(
         () -> {
           BatchCutter.observeRecords(pieceBuilder, records, Math.min(fromOffset, toOffset), limits);

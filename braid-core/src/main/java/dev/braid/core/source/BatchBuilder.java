@@ -63,6 +63,8 @@ final class BatchBuilder implements DeltaConsumer {
   private int candidate;
   private int sampleBit;
   private boolean isInGap;
+  private int onlyView = BackfillTurns.ALL_VIEWS;
+  private int[] omittedReceivers = {};
 
   /** Creates a builder that {@link #seek} positions later. */
   BatchBuilder(JobTopology topology, int partition) {
@@ -110,6 +112,15 @@ final class BatchBuilder implements DeltaConsumer {
   /** Lets the builder find the records that a source of earlier views counts as well. */
   void setWholeJob(JobTopology wholeJob, TaskId source) {
     earlierGroups.setJob(wholeJob, source);
+  }
+
+  /**
+   * Derives only {@code view}. The sections of the other views' {@code receivers} count as
+   * discarded, and the observer does not see those views.
+   */
+  void restrictToView(int view, int[] receivers) {
+    onlyView = view;
+    omittedReceivers = receivers;
   }
 
   void setLimits(DecodingLimits limits) {
@@ -253,6 +264,9 @@ final class BatchBuilder implements DeltaConsumer {
   @Override
   public void acceptDelta(
       int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
+    if (onlyView != BackfillTurns.ALL_VIEWS && view != onlyView) {
+      return;
+    }
     if (usesPanes(view)) {
       addSizeBytes(isInGap ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs));
     } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
@@ -303,6 +317,6 @@ final class BatchBuilder implements DeltaConsumer {
             sectionBytes.toByteArray());
     fromOffset = position;
     sizeBytes = 0;
-    return batch;
+    return omittedReceivers.length == 0 ? batch : batch.discardSections(omittedReceivers);
   }
 }

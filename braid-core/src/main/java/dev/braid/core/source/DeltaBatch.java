@@ -5,6 +5,7 @@ import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The combined deltas of the offsets {@code [fromOffset, toOffset)}, with one section for each
@@ -54,6 +55,24 @@ public record DeltaBatch(
       keptStarts[section + 1] = keptBytes.size();
     }
     return new DeltaBatch(fromOffset, toOffset, receivers, keptStarts, keptBytes.toByteArray());
+  }
+
+  /**
+   * Returns a copy that serves none of the ascending {@code omitted}, even those without deltas.
+   */
+  DeltaBatch discardSections(int[] omitted) {
+    int[] allReceivers =
+        IntStream.concat(Arrays.stream(receivers), Arrays.stream(omitted))
+            .sorted()
+            .distinct()
+            .toArray();
+    int[] starts = new int[allReceivers.length + 1];
+    for (int index = 0, section = 0; index < allReceivers.length; index++) {
+      section += section < receivers.length && receivers[section] == allReceivers[index] ? 1 : 0;
+      starts[index + 1] = sectionStarts[section];
+    }
+    return new DeltaBatch(fromOffset, toOffset, allReceivers, starts, bytes)
+        .retainSections(receiver -> Arrays.binarySearch(omitted, receiver) < 0);
   }
 
   public long getMemoryBytes() {

@@ -173,6 +173,11 @@ final class Receivers {
     return sentOffset;
   }
 
+  /** Returns the index of the receiver's view among those of this source. */
+  int getView(int receiver) {
+    return index.getTask(receiver).stage() - context.getFirstView();
+  }
+
   boolean isSubscribed(int receiver) {
     return subscribers.isSubscribed(receiver);
   }

@@ -36,7 +36,10 @@ final class TaskTracker implements TaskObserver {
 
   @Override
   public void handleTaskReport(WorkerLoop loop, TaskReport report) {
-    if (runningTasks.contains(report.task()) || report.cause() != null) {
+    // A running task reports again when its checkpoint record changes.
+    boolean hasStopped =
+        runningTasks.contains(report.task()) && report.state() != TaskState.RUNNING;
+    if (hasStopped || report.cause() != null) {
       throw new Violation(TaskTracker.class, "no failure explains " + report);
     }
     machines.put(report.task(), loop.getWorker().getMachine());
