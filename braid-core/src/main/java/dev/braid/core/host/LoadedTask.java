@@ -39,8 +39,8 @@ final class LoadedTask {
   /** A source's state is small, and its partition waits while a restored source reads again. */
   private static final int SOURCE_BACKUPS_PER_INTERVAL = 10;
 
-  /** A backup takes at least three writes, and those of a job must fit one S3 prefix. */
-  private static final long NANOS_PER_FIRST_BACKUP = 10_000_000;
+  /** A first backup takes about eight requests, as many as a task makes in 100 s otherwise. */
+  private static final long NANOS_PER_FIRST_BACKUP = 40_000_000;
 
   private final HostEnvironment environment;
   private final TaskContext context;
