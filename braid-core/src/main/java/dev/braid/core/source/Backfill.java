@@ -95,7 +95,7 @@ final class Backfill {
 
   private Runnable onHotSetInserted = () -> {};
 
-  /** The view for which the next piece is derived. */
+  /** The view for which the last piece was started. */
   private int pieceView = BackfillTurns.ALL_VIEWS;
 
   private int permitCount;
@@ -241,7 +241,7 @@ final class Backfill {
 
   /** Returns whether a receiver has yet to get the last piece, which the next one may evict. */
   private boolean isPieceInUse() {
-    return !listCursorsBetween(pieceFromOffset - 1, pieceToOffset).isEmpty();
+    return !listCursorsBetween(pieceView, pieceFromOffset - 1, pieceToOffset).isEmpty();
   }
 
   private long findWaitedOffset() {
@@ -261,9 +261,11 @@ final class Backfill {
 
   private long findViewOffset(int view) {
     return findLowestMissingOffset(
-        receiver ->
-            !receivers.isRestoring(receiver)
-                && (view == BackfillTurns.ALL_VIEWS || receivers.getView(receiver) == view));
+        receiver -> !receivers.isRestoring(receiver) && isInView(receiver, view));
+  }
+
+  private boolean isInView(int receiver, int view) {
+    return view == BackfillTurns.ALL_VIEWS || receivers.getView(receiver) == view;
   }
 
   /**
@@ -419,12 +421,14 @@ final class Backfill {
     BatchBuilder pieceBuilder = new BatchBuilder(context.getTopology(), context.getId().index());
     hotSets.preparePiece(pieceBuilder, fromOffset, toOffset);
 
-    LongSortedSet cuts = listCursorsBetween(fromOffset, toOffset);
+    LongSortedSet cuts = listCursorsBetween(BackfillTurns.ALL_VIEWS, fromOffset, toOffset);
 
     cuts.add(toOffset);
     piece.memoryBytes = reader.getPieceBytes() + limits.getWorkingBytes();
     pieces.add(piece);
-    turns.recordPiece(context.getNanos());
+    if (fromOffset < toOffset) {
+      turns.recordPiece(context.getNanos());
+    }
     // The detector of missing hot sets has to see every view.
     if (pieceView != BackfillTurns.ALL_VIEWS && isWaitedFor && hotSets.isInHistory(fromOffset)) {
       int view = pieceView;
@@ -478,13 +482,13 @@ final class Backfill {
   }
 
   /** Returns the cursors of receivers that are behind, within the exclusive bounds. */
-  private LongSortedSet listCursorsBetween(long lowerBound, long upperBound) {
+  private LongSortedSet listCursorsBetween(int view, long lowerBound, long upperBound) {
     LongSortedSet cursors = new LongRBTreeSet();
     for (int receiver = receivers.findNextBehind(0);
         receiver >= 0;
         receiver = receivers.findNextBehind(receiver + 1)) {
       long cursor = receivers.getCursor(receiver);
-      if (cursor > lowerBound && cursor < upperBound) {
+      if (cursor > lowerBound && cursor < upperBound && isInView(receiver, view)) {
         cursors.add(cursor);
       }
     }
