@@ -40,6 +40,20 @@ The new version's run was too short for its first compactions and deletions. In 
 
 A recovery replays more: up to 30 s of deltas, and 53 s with 40,000 tasks. They come from the sources' buffers, which hold two intervals. If a source is lost together with a receiver, it must read that time again from
 Kafka. By arithmetic, that is 40 million records for a partition with 750,000 events/s, and so over 10 s for that receiver's keys.
-Sources of a large cluster should therefore have racks of their own. Placement does not ensure that yet.
+Racks of their own would put most sources into two or three failure domains. Instead, only the receivers in a source's rack checkpoint by its offsets (`ReplayVolume`), from a million on.
+Those checkpoints get half the rate of those by age, divided among the partitions by their input. By arithmetic, that partition's rack then checkpoints every 3 to 6 s, which leaves 2 to 5 million records.
+`RecoveryWorkTest` checks who checkpoints. The time of such a recovery was not measured. With only a few racks the budget permits no such checkpoint.
+
+In a run of 272 workers at 230,000 events/s, the fullest source worker's buffers peaked at 43 MB. At 3 million events/s on as many source workers and an interval of 53 s, that extrapolates to 1 GB, or a heap of 7 GB.
+A smaller buffer first drops the deltas that receivers have saved once.
+
+## Backups, compactions and deletions
+
+That run made 300 to 450 store requests a second, but 1,000 to 1,300 from second 34 to 70. The timing and the count fit the first backups: about eight requests for each task, right after its second checkpoint.
+They are now spread over 40 ms for each task of the job, up to the 10 minutes of the periodic ones. That was not run at this size.
+
+`bin/braid-simulate-scale --workers 30 --sources 2 --tasks 1000 --rate 1000 --load-seconds 720 --no-failures` made a mean of 85 writes and deletions a second, and 244 in the busiest second.
+It had 28,527 PUTs, 25,064 deletions, 4,510 copies and 3,117 conditional writes. Extrapolated to 750 checkpoints and 67 backups a second, that is about 2,200 writes, against a prefix's 3,500.
+A job's start made one listing and one GET for each task at once, so 40,000 tasks exceed a prefix's 5,500 reads for about 15 s. Restores were not counted.
 
 Views with a retention still checkpoint together when their windows expire.

@@ -231,8 +231,9 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
-- Placement does not keep sources out of their receivers' racks, so such a rack's loss [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
+- In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
+- A start of 40,000 tasks exceeds one S3 prefix's reads. A commit takes several [replication rounds](sink-bursts.md), and `client.rack` is [not supported](follower-fetches.md).
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security

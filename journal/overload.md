@@ -25,8 +25,13 @@ kills a worker without a source at 70% of the input. The figure is the time from
 
 | | Before | After |
 | --- | --- | --- |
-| With the kill | 113.4 s | AFTER |
-| Without it (`--control`) | CONTROL | Not run |
+| With the kill | 113.4 s | 1.8 s |
+| Without it (`--control`) | 0.9 s | Not run |
 
 A first version of the script, with larger heaps and the kill of a fixed worker, showed only 1.2 s before the change. The time that the expensive view needs to catch up was not measured.
 The simulation has no CPU time, so no schedule shows the delay. Its seeds check the batches of one view, which the mutation `r3-batch-of-one-view-serves-the-others` shows.
+
+## A wrong first version
+
+The next piece first waited for every receiver whose cursor lay in the last one, although a piece of one view serves no other. Views with equal cursors then waited 500 ms for each
+piece, and 2 of 700 seeds did not converge in time. Now only the piece's own view counts, and a turn starts only with a piece that has deltas.
