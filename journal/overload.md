@@ -21,11 +21,11 @@ A piece whose hot sets are not in the source's history still derives all views, 
 ## The measurement
 
 `reproductions/core/cheap-view-waits-for-expensive-view` sends a million events to a view with 30 windows for each event and to a view of 300 keys, on three workers and four cores. It
-kills a worker without a source at 70% of the input. The figure is the time from the sources' last event until the cheap view's topic is exact.
+kills a worker without a source at 70% of the input. Each figure is one run's time from the sources' last event until the cheap view's topic is exact.
 
 | | Before | After |
 | --- | --- | --- |
-| With the kill | 113.4 s | 1.8 s |
+| With the kill | 113.4 s | 1.2 s, and 1.8 s with the first version below |
 | Without it (`--control`) | 0.9 s | Not run |
 
 A first version of the script, with larger heaps and the kill of a fixed worker, showed only 1.2 s before the change. The time that the expensive view needs to catch up was not measured.

@@ -25,3 +25,4 @@ On [64 machines](many-machines.md), a burst made the result topics 14 to 26 s la
 
 ## The measurement
 
+`bin/braid-benchmark burst` has the workload.
