@@ -399,6 +399,11 @@ These tests were never in a release. They changed with [the timeout of 1 s](inpu
 - `OverviewCacheTest` asserted that an overview asks 132 workers, and 32 aggregate tasks of each. That sample is gone. `pushedStatisticsCoverEveryOwnerAndTheirAgeIsNoStaleness` demands all 38,400 owners, without a poll.
 - `FrameTest.handshakeOfAnotherVersionIsRefused` refuses versions 7 and 9 in place of 8, which is now the current one.
 
+## Timeouts of the scale driver
+
+`ProbeReader` also polls with 500 ms and 2 s, and reads the hot key with 500 ms in place of 100, [so that slow owners can answer](read-relays.md#slow-owners-in-the-run-of-272-workers).
+A probe's time still ends at the reply that first has it, and the limits are unchanged.
+
 ## Refills of the disk cache
 
 `AbandonedReadTest.closedScanRetriesNoGet` counts all GETs, and the [refill](bugs/full-disk-leaves-cache-empty.md) of its erased segments now sends some.

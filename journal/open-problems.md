@@ -151,6 +151,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## State store
 
+- [State beyond memory](state-beyond-memory.md) costs 27 µs an event, where the target is 6.4, and its sinks commit more often than asked.
+- With 500 clients for each worker, batch reads keep only [54 to 78%](bugs/read-storm-collapses-throughput.md) of their rate.
 - On a very slow store, a restore [repeats its downloads](bugs/slow-store-downloads.md).
 - Under overload in an outage, a store's spills can outpace its compactions. Each open scan page reads a block or two of every run, so it
   grows with their number ([measurements](bugs/store-outage-exhausts-heap.md)).
