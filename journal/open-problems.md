@@ -168,7 +168,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
   restarts too. The same holds after a pause of 3 s or more if the others form no majority ([paused coordinators](paused-coordinators.md)).
 - Only sources replay before a silent worker is revoked. Owners and partial tasks just load their checkpoints ([silent workers](silent-workers.md)).
 - A worker that goes silent within 10 s of getting tasks, or after stalls or starvation, is revoked only after 1.8 to 3.6 s, which misses the goal of 1.4 s.
-- A cut between workers that flaps with outages below the timeout (1.5 s, or 2.5 s for one pair) is never resolved, and keys can be 7 s late. With the next entry,
+- A cut between workers that flaps with outages below 700 ms (1.7 s for one pair) is never resolved. Before longer outages [were resolved](health-reports.md#flapping-links), keys could be 7 s late. With the next entry,
   it fails about 5 of 3,000 failover seeds ([partial failures](health-reports.md)).
 - A moderately starved worker [kept its sink for over 15 s](bugs/slow-coordinator-link-blocks-recovery.md) in one simulated run. No fixed seed shows that now.
 - Quarantined workers count for neither side of a cut, so repeated cuts can leave all tasks on a minority. In `run --seed 41 --workers 5 --faults group-cut`,
@@ -230,6 +230,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Nothing limits the bytes of the snapshots that a coordinator sends when thousands of workers ask at once.
 - `SessionHealth` takes 320 ms between heartbeats for a gap, and 600 ms for outdated, also where they are 250 ms apart.
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
+- Writes of the cluster state took 5 to 25 s [on 272 workers](saturated-clusters.md#on-272-real-workers), and recoveries waited for them. All three coordinators were then writing, perhaps behind one lock of MinIO.
+- A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
