@@ -25,4 +25,20 @@ On [64 machines](many-machines.md), a burst made the result topics 14 to 26 s la
 
 ## The measurement
 
-`bin/braid-benchmark burst` has the workload.
+`bin/braid-benchmark burst --warm-up 15s` sends 40,000 events/s, and then 133,000 for 15 s. Each view has one result partition with three replicas and a replication round of 50 ms.
+Three brokers, two workers and the driver shared four nearly saturated cores. Every run was exact. The versions also differ by other commits of that hour.
+
+| Version | Steady p50 / p99, ms | Burst p50 / p99 / max, ms | Rows a second in the burst | Transactions a second, steady |
+| --- | --- | --- | --- | --- |
+| Before, pair 1 | 1,380 / 2,747 | 2,119 / 3,922 / 4,658 | 65,000 | 5.5 |
+| After, pair 1 | 705 / 1,562 | 1,092 / 2,662 / 3,184 | 77,000 | 4.2 |
+| Before, pair 2 | 919 / 1,528 | 1,123 / 2,058 / 2,301 | 75,000 | 7.9 |
+| After, pair 2 | 392 / 599 | 477 / 1,018 / 1,182 | 91,000 | 6.0 |
+| Before, pair 3 | 932 / 1,440 | 1,090 / 1,809 / 2,221 | 76,000 | 7.7 |
+| After, pair 3 | 387 / 675 | 429 / 751 / 1,073 | 93,000 | 6.5 |
+| After, with `--compression producer` | 397 / 637 | 582 / 1,348 / 1,772 | 86,000 | 6.2 |
+
+Pair 1 shared the cores with other work, and its brokers took up to two cores. The later runs had `LOCAL_KAFKA_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`.
+
+The last row separates the gains. The schedule and the borrowed memory give all of the steady gain, and LZ4 lowers the burst's worst delay by another third. Those first two were not measured apart.
+The benchmark has two sink tasks, so it does not show the transactions of a large job. By arithmetic, 500 tasks commit about 3,000 times a second if a commit takes 30 ms.
