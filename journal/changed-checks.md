@@ -424,3 +424,8 @@ A result topic that Braid creates is now [compressed](sink-bursts.md). The value
 Their bytes on the wire, quotas and assertions are the same as before.
 - `sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker` was an expected failure of `PublicationDelayTest`. It is now in `PartialFailureScheduleTest`, under the bounds on delays, and
   makes the other workers clients of that broker, which is [the evidence](health-reports.md#a-cut-from-one-broker) for the cut.
+
+## Rows that stand for other owners
+
+`ResultTruncationIT.lossIsFoundFromCheckpointsAfterThePartitionHasRegrown` lets a result partition regrow with rows that it writes itself. Their events did not exist, so the version check now stopped the sink, as it should.
+The test now also sends those events while the job is down. Its assertions are unchanged.

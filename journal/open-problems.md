@@ -8,6 +8,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix left to try.
 
 - The cost of the [input positions](input-truncation.md#input-positions-in-each-transaction) has not been measured, and no model covers their compaction or the positions of slots.
+- Another program's record in a result topic can stop a sink after an election, with a message that blames a loss of input.
 - While an owner or a sink stays down after an election that coincided with a source's restart, every later recovery of an owner repeats the version check.
 
 ## Decoding

@@ -40,3 +40,33 @@ Profiles and counts by connection were recorded too, but exceeded the size limit
 
 49 of the 54 machines with a sink had been saturated, and 4 of the 66 others. Each owner had fed 17 sink tasks. Sinks now run on the source workers, each owner feeds one, and sources fetch and ping less often.
 Writes of the cluster state had taken 5 to 25 s on two MinIO servers, so this run has one server with their 8 cores. The question is whether that frees the small machines enough for P3 and P4.
+
+**P1 to P5 passed,** on the main job's own history of 34.95M events and in the black-box check of the second job. The job started in 21 s.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Off the failed paths, median, HTTP / topics | 309 / 1,725 and 2,186 ms | 260 / 344 ms |
+| The same, p99 | 6,170 / 13,780 ms | 423 / 732 ms |
+| The same, worst event | 54.8 / 25.6 s | 1.34 / 1.42 s |
+| Worst probe on the path of the owners' kill, the freeze and the source worker's kill, over HTTP | 8.3, 17.5, 21.3 s | 0.84, 1.46, 0.92 s |
+| Tasks that moved without a fault, and healthy workers that were revoked | 73, 2 | 0, 0 |
+| Cores of a small machine's two JVMs | 0.365 | 0.251 |
+| A small machine's TCP segments a second, with the tunnel's | 7,314 | 3,230 |
+| The median small machine's user and kernel time | 66% | 41% |
+| Its stolen time | **16%** | **2%** |
+
+**The hosts were much quieter in run 2,** so the changes alone do not explain the difference. The driver's reads changed too: in run 1 it polled only with a timeout of 100 ms, which a slow owner never met, and
+that probably caused the delays of 25 to 55 s. No change was measured alone on these machines. The topic's figures come from two partitions of each topic.
+
+66 tasks moved to replacements, which the check allows. The recoveries' "placed after" includes those moves, and so says little.
+
+### What it means for 2,000 workers
+
+These are counts from run 2, and the conclusions are extrapolated.
+
+- An owner's worker gets 180 data segments a second from 32 source workers, and sends them 62. With 100 source workers that would triple, so their number must stay low.
+- A source worker takes 0.37 cores for 7,200 events/s and 240 owners' workers, to which it sends 1,260 segments a second.
+- A coordinator's network thread takes 0.165 cores for 1,800 heartbeats a second. At 2,000 workers it would saturate on these machines, unless heartbeats get rarer or more threads.
+- A broker is 53% busy. It sends 6,000 segments a second to other brokers, and 1,500 to source workers, so replication dominates, probably that of transactions' markers and states.
+- The store got 300 to 450 requests a second, but about 1,500 from 40 to 55 s after the load's start. That is above three times the mean, and would exceed one prefix at 40,000 tasks.
+- Every owner's worker still holds 18 idle connections to the brokers.

@@ -50,9 +50,8 @@ class ResultTruncationIT extends CountingJobFixture {
     Path log = findLog(resultTopic);
     long oldSizeBytes = Files.size(log);
     truncateResultPartition(0.4);
-    for (String key : listKeys("regrown", 4 * ROUND_KEY_COUNT)) {
-      expectedCounts.put(key, 1L);
-    }
+    // Rows without their events would show a loss of input.
+    sendExpectedKeys(listKeys("regrown", 4 * ROUND_KEY_COUNT));
     // These stand for the rows of other owners, so that the job can stay down meanwhile.
     topics.sendRecords(resultTopic, listKeys("regrown", 4 * ROUND_KEY_COUNT), this::formatRow);
     assertThat(Files.size(log)).isGreaterThan(oldSizeBytes);
