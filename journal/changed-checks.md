@@ -429,3 +429,8 @@ Their bytes on the wire, quotas and assertions are the same as before.
 
 `ResultTruncationIT.lossIsFoundFromCheckpointsAfterThePartitionHasRegrown` lets a result partition regrow with rows that it writes itself. Their events did not exist, so the version check now stopped the sink, as it should.
 The test now also sends those events while the job is down. Its assertions are unchanged.
+
+## Send intervals from budgets
+
+`SendIntervalsTest.intervalsGrowWithTheNumbersOfReceiversAndWorkers` (formerly `CadenceTest`) expects the [new intervals](thin-worker.md), as exactly as before. Its case of 272 workers
+replaces that of 3,000 owners on four workers. The cases of up to 12 workers with few tasks are unchanged.
