@@ -174,6 +174,8 @@ final class StubBenchmark {
 
   /** Kills the coordinator that writes, and restarts it after {@code outage}. */
   String restartCoordinator(Duration outage) throws InterruptedException {
+    // A real task that has recovered waits for its stub senders, so the job may not be running.
+    int runningCount = countRunningTasks(client);
     int index = cluster.killWritingCoordinator();
     Thread.sleep(outage.toMillis());
     long startNanos = System.nanoTime();
@@ -184,8 +186,13 @@ final class StubBenchmark {
       throw new UncheckedIOException(failure);
     }
     cluster.waitUntil(
-        "the restarted coordinator sees all tasks run", () -> isJobRunning(restarted));
+        "the restarted coordinator sees " + runningCount + " tasks run",
+        () -> countRunningTasks(restarted) >= runningCount);
     return "return_ms=" + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  private static int countRunningTasks(BraidClient coordinator) {
+    return coordinator.getJob(PollenfeedJob.NAME).path("running_task_count").asInt();
   }
 
   private static boolean isJobRunning(BraidClient coordinator) {
