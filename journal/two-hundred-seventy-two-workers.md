@@ -70,3 +70,8 @@ These are counts from run 2, and the conclusions are extrapolated.
 - A broker is 53% busy. It sends 6,000 segments a second to other brokers, and 1,500 to source workers, so replication dominates, probably that of transactions' markers and states.
 - The store got 300 to 450 requests a second, but about 1,500 from 40 to 55 s after the load's start. That is above three times the mean, and would exceed one prefix at 40,000 tasks.
 - Every owner's worker still holds 18 idle connections to the brokers.
+
+## Run 3, on 4e24a3d3
+
+Since run 2, the socket rounds have doubled to 50 ms. Run 2 also had almost no state, and lost only single machines. The question is whether the promises still hold with seeded state, and through the other faults of the
+large run: a rack, a coordinator, a broker, a silent source worker and a hot key's partial task. Seeding has never run on separate machines, and the large run can be afforded only once.
