@@ -142,7 +142,7 @@ By calculation, a position takes about 7 bytes. At 3M events/s that is at most 2
 The first version wrote only the positions since the last transaction, on its first record. Compaction removes that record once its key has a later one, which another owner can write while the owner of the lost events is down.
 
 - Every header now repeats the newest position of each partition (`PublishedPositions`), and compaction never removes a partition's last record.
-- A starting sink reads its partitions' last headers before it subscribes (`LastPositionsScan`), which takes one more fetch. With the header on the first record, that scan read up to a whole
+- A starting sink reads its partitions' last headers before its first commit (`LastPositionsScan`), which takes one more fetch. Reading them before it subscribed delayed the report of a loss. With the header on the first record, that scan read up to a whole
   transaction, and three tests of scan lengths failed, one with 692 records against a limit of 300. On the last record it reads four offsets.
 - A position of an earlier leader epoch cannot simply be replaced, and keeping all would grow with every election. The sink repeats it until Kafka has shown that it precedes its epoch's end.
   Dropping it by time was rejected, because a sink does not know whether every owner has been checked since.

@@ -106,6 +106,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   /** What the transaction counts as until it is encoded. */
   private long reservedBytes;
 
+  private boolean hasReadInputPositions;
   private boolean isStopping;
   private long leaderCheckNanos;
   private long initializeNanos;
@@ -223,7 +224,9 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
             filter.maybeStartScan(nowNanos, this::isInOpenTransaction, expectsFirstFrames));
     deadline = Math.min(deadline, Math.min(owners.step(nowNanos), maybeCheckLeaders(nowNanos)));
     deadline = Math.min(deadline, inputPositions.step(nowNanos));
-    if (state == SinkState.ENCODED) {
+    if (state == SinkState.ENCODED
+        && (hasReadInputPositions
+            || Objects.requireNonNull(encoded).batch().getRecordCount() == 0)) {
       commitBatch(Objects.requireNonNull(encoded));
     }
     if (state == SinkState.IDLE) {
@@ -302,18 +305,19 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
             position ->
                 checkedWriter.findTruncation(
                     filter.hasScans() ? scannedPosition : ResultPosition.NONE,
-                    createWriteCallback(retained -> readInputPositions(retained.isNone())))));
+                    createWriteCallback(retained -> subscribeToOwners(retained.isNone())))));
     return Clock.NEVER;
   }
 
-  private void readInputPositions(boolean areScansValid) {
+  /** No record is committed before this scan has ended. */
+  private void readInputPositions() {
+    hasReadInputPositions = false;
     Callback<Collection<InputPosition>> callback =
-        Callback.of(
+        createReadCallback(
             positions -> {
               inputPositions.addStoredPositions(positions);
-              subscribeToOwners(areScansValid);
-            },
-            this::handleWriteFailure);
+              hasReadInputPositions = true;
+            });
     new LastPositionsScan(context, writer, checkedWriter.getPosition().offsets(), callback)
         .startScan();
   }
@@ -328,6 +332,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       filter.discardScans();
     }
     owners.subscribeAll();
+    readInputPositions();
   }
 
   /** Takes a first frame only if the topic still has the rows that its owner counts as written. */
