@@ -256,6 +256,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Copies and rebuilt clusters
 
+- An import refuses a quoted empty cell in a number column, and imports a spreadsheet's "Total" row as a key. An error in a `COUNT(*)` column names `version` if the file has no such column.
+- A start cannot distinguish the base of an owner that imported no row from the empty base that replaces unreadable state. If the owner has no later readable checkpoint, the start needs `--accept-loss` although nothing is lost.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 
 ## Weakened checks

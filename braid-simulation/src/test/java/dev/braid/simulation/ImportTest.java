@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobSubmission;
@@ -169,6 +170,32 @@ class ImportTest {
         "the start is planned", () -> getOrigin().state() != JobOrigin.State.COPYING);
     assertThat(getOrigin().state()).isEqualTo(JobOrigin.State.REFUSED);
     assertThat(getOrigin().losses()).extracting(StartLoss::fromOffset).containsOnly(offsets.get(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void startFromAnOwnerWithoutStateNamesTheImportedRows(int intermediateJobCount) {
+    submitImport(options -> {});
+    uploadOwners();
+    job.assertConverges();
+    for (int index = 0; index < intermediateJobCount; index++) {
+      job = JobSuccession.startExactly(job);
+      job.assertConverges();
+    }
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    JobTopology topology = job.simulation.getTopology();
+    for (String prefix :
+        List.of(topology.getStoragePrefix(job.owner), topology.getBackupPrefix(job.owner))) {
+      var bucket = job.simulation.getBucket();
+      bucket.listObjects(prefix).forEach(object -> bucket.deleteObject(object.name()));
+    }
+
+    ScriptedJob successor = JobSuccession.startWithLoss(job);
+
+    assertThat(JobSuccession.listLosses(successor))
+        .containsExactly(
+            StartLoss.ofRange(
+                Diagnosis.Kind.STATE_LOST, TaskId.ofSource(0), 0, 0, List.of(job.owner)));
   }
 
   private void submitImport(Consumer<ScriptedJob.Options> configuration) {

@@ -42,6 +42,9 @@ public record StartLoss(
     if (cause == Diagnosis.Kind.DIVERGED && toOffset == 0) {
       return "the published events that Kafka lost, in any partition";
     }
+    if (cause == Diagnosis.Kind.STATE_LOST && toOffset == 0) {
+      return "the imported rows, which Kafka cannot supply again";
+    }
     if (cause == Diagnosis.Kind.SPLIT_EVENTS_LOST) {
       return "the events of hot keys before offset %d of %s".formatted(to, partition);
     }

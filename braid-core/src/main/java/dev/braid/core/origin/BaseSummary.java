@@ -22,6 +22,7 @@ import dev.braid.core.metadata.TaskMetadata;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.state.Horizon;
 import dev.braid.state.format.Manifest;
+import dev.braid.state.format.SortedRunWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -46,6 +47,7 @@ final class BaseSummary {
   private final Map<Integer, Long> discardedMillis = new TreeMap<>();
 
   private final List<StartLoss> splitEventLosses = new ArrayList<>();
+  private final List<StartLoss> importLosses = new ArrayList<>();
   private int highestEpoch;
 
   BaseSummary(JobTopology job) {
@@ -75,6 +77,11 @@ final class BaseSummary {
       getCoverage(task).recordSource(source);
       return;
     }
+    if (lacksImportedRows(task, checkpoint)) {
+      TaskId firstSource = TaskId.ofSource(job.findGroup(task.stage()), 0);
+      importLosses.add(
+          StartLoss.ofRange(Diagnosis.Kind.STATE_LOST, firstSource, 0, 0, List.of(task)));
+    }
     recordCursors(
         task,
         ((ReceiverMetadata) metadata).cursors(),
@@ -88,6 +95,18 @@ final class BaseSummary {
         discardedMillis.merge(owners[edge], partial.expiry().horizons()[edge], Math::max);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code task} owns rows of an imported view, which no replay restores, and
+   * {@code checkpoint} is the empty base that replaces unreadable state.
+   */
+  private boolean lacksImportedRows(TaskId task, Manifest checkpoint) {
+    return origin.kind() != JobOrigin.Kind.IMPORT
+        && task.kind() == TaskKind.AGGREGATE
+        && origin.importedViews().contains(task.stage())
+        && checkpoint.id().equals(SortedRunWriter.BASE_ID)
+        && checkpoint.listSections().isEmpty();
   }
 
   /** Returns the highest epoch that has written a base checkpoint. */
@@ -143,6 +162,8 @@ final class BaseSummary {
     // The bases are read in any order.
     splitEventLosses.sort(Comparator.comparingInt(loss -> loss.tasks().get(0).pack()));
     losses.addAll(splitEventLosses);
+    importLosses.sort(Comparator.comparingInt(loss -> loss.tasks().get(0).pack()));
+    losses.addAll(importLosses);
     losses.addAll(listDiscardedWindows());
     origin.findings().stream()
         .filter(finding -> finding.kind() != Diagnosis.Kind.UNREADABLE)

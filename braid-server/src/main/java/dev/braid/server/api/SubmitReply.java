@@ -3,6 +3,7 @@ package dev.braid.server.api;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.JobPlan;
@@ -29,8 +30,12 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
         .toList();
   }
 
-  /** A {@code start_from} other than the earliest offset asks for no deleted record. */
+  /** An import, or a {@code start_from} other than the earliest offset, needs no deleted record. */
   private static Optional<String> describeDeletedInput(JobTopology job, int topicIndex) {
+    JobOrigin origin = job.origin();
+    if (job.countGroups() == 1 && origin != null && !origin.importedViews().isEmpty()) {
+      return Optional.empty();
+    }
     ViewGroup group = job.getGroup(job.countGroups() - 1);
     LongSummaryStatistics deletedOffsets =
         IntStream.range(0, job.countSources())
