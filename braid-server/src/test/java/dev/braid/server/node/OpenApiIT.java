@@ -16,12 +16,15 @@ class OpenApiIT {
   private static final String ROW = "/v1/jobs/{job}/views/{view}/rows/{key}";
   private static final String JOB = "/v1/jobs/{job}";
 
-  private static final String WINDOWED_VIEWS =
+  private static final String OTHER_VIEWS =
       """
       CREATE MATERIALIZED VIEW shop_days AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY shop, window_start;
       CREATE MATERIALIZED VIEW days WITH (retention = '1 day') AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, TIMESTAMP '2020-01-01', INTERVAL '1' DAY) GROUP BY window_start;
+      CREATE MATERIALIZED VIEW top_shops AS SELECT * FROM shops ORDER BY n DESC LIMIT 10;
+      CREATE MATERIALIZED VIEW shop_names DISTRIBUTED BY (shop) AS
+      SELECT shop, UPPER(shop) AS name, COUNT(*) AS n FROM events GROUP BY shop, UPPER(shop);
       """;
 
   private final OpenApiDocument document = new OpenApiDocument();
@@ -32,7 +35,7 @@ class OpenApiIT {
       cluster.startNodes();
       TestClient worker = new TestClient(cluster.workers.get(0));
       String kafka = cluster.kafka.getBootstrapServers();
-      CountingJob job = new CountingJob(cluster, "orders", WINDOWED_VIEWS);
+      CountingJob job = new CountingJob(cluster, "orders", OTHER_VIEWS);
       checkReply("POST /v1/jobs", 201, job.submitJob(worker, kafka, kafka));
       checkReply("POST /v1/jobs", 409, job.submitJob(worker, kafka, kafka));
       checkReply("POST /v1/jobs", 400, worker.post("/v1/jobs", Map.of("name", "a", "sql", "oops")));
@@ -80,6 +83,8 @@ class OpenApiIT {
     return path.replace("{job}", "orders")
         .replace("{view}/windows/{key}", "shop_days/windows/a?until=2020-01-02")
         .replace("{view}/windows", "days/windows?until=2020-01-02")
+        .replace("{view}/top", "top_shops/top")
+        .replace("{view}/prefix", "shop_names/prefix")
         .replace("{view}", "shops")
         .replace("{key}", "a")
         .replace("{object}", "manifest")
