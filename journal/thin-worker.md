@@ -27,10 +27,10 @@ Those rounds had 25 ms. The next runs, one each, have the class cache, and diffe
 | Round | Cores | Of those, C2 | Wake-ups a second | Cores of the task / network loop | HTTP p99, ms |
 | --- | --- | --- | --- | --- | --- |
 | None: the intervals and deferred acknowledgements alone | 0.175 | 0.051 | 675 | 0.035 / 0.038 | 325 |
-| 25 ms | 0.107 | 0.007 | 422 | 0.030 / 0.026 | 360 |
-| 50 ms (**chosen**) | 0.080 | 0.009 | 317 | 0.021 / 0.016 | 430 |
+| 25 ms (**chosen**) | 0.107 | 0.007 | 422 | 0.030 / 0.026 | 360 |
+| 50 ms (abf0b7c0) | 0.080 | 0.009 | 317 | 0.021 / 0.016 | 430 |
 
-50 ms leaves little of the target, and adds about 50 ms to the mean read. It was chosen because saturated machines had cost seconds. In the run with 50 ms, source workers had twice
+50 ms leaves little of the target, and adds about 50 ms to the mean read. It was first chosen because saturated machines had cost seconds, and [withdrawn](two-hundred-seventy-two-workers.md#run-3-on-4e24a3d3) after it had missed the target on real machines. In the run with 50 ms, source workers had twice
 the final round and fetch interval. With four workers, nothing changes: the freshness benchmark at 30,000 events/s had a steady p99 of 120 / 432 and 90 / 410 ms before, and 92 / 420 after.
 
 The warm-up's thread took 0.006 to 0.009 cores before, mostly to measure that there was no idle time. The rare pings and the merged writes were not measured,
@@ -45,9 +45,9 @@ heartbeats 0.008, tasks 0.006, Kafka's thread 0.003, and the driver's metrics 0.
 | --- | --- | --- |
 | Intervals | From budgets of packets and entries, up to half of a freshness target of 500 ms | The old table stopped at 80 ms for 272 workers, and its notices missed the batches' ticks, so each took a packet of its own. |
 | One loop for sockets and tasks | Not built. The network loop wakes a task loop once a round. | A slow function would also silence the worker's links and the sampling that names it, and so look like a cut. |
-| Fixed ticks for the network loop | No: a round starts only with input | An idle worker would wake 20 times a second, and every write would wait. |
+| Fixed ticks for the network loop | No: a round starts only with input | An idle worker would wake 40 times a second, and every write would wait. |
 | Writes | At once, except on a worker with sources on several loops | A reply would otherwise wait a whole round at each hop. |
-| Reads | Their reply timeout includes three rounds | Rounds can use all of 100 ms, and each timeout sends two probes, which add to the load that caused it. |
+| Reads | Their reply timeout includes four rounds | Rounds use about half of 100 ms, and each timeout sends two probes, which add to the load that caused it. |
 
 A link that gets a batch every 250 ms no longer counts as busy, so its cut is reported up to 850 ms later than in a small cluster.
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplyTimeoutTest {
   @ParameterizedTest
-  @CsvSource({"8, 100", "80, 175"})
+  @CsvSource({"8, 100", "80, 150"})
   void probeFollowsAnUnansweredQueryLaterInAClusterWithRounds(
       int workerCount, long expectedMillis) {
     ScriptedJob job = new ScriptedJob(options -> options.workerCount = workerCount);

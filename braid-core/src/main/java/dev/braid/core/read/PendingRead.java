@@ -28,8 +28,8 @@ final class PendingRead {
    */
   static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A relayed query and its reply each wait for a round, and for a relay's shorter one. */
-  private static final int ROUNDS_PER_REPLY = 3;
+  /** A relayed query and its reply can each wait for a round at two workers. */
+  private static final int ROUNDS_PER_REPLY = 4;
 
   /**
    * On a busy event loop, a query to a local owner and its reply can each wait in the inbox for

@@ -28,10 +28,10 @@ public final class SendIntervals {
   private static final int NOTICE_ENTRIES_PER_SECOND = 16_384;
 
   private static final int PARTIAL_FLUSHES_PER_FLUSH = 4;
-  private static final int ROUNDS_PER_FLUSH = 5;
+  private static final int ROUNDS_PER_FLUSH = 10;
 
   /** A shorter round would rarely find a second packet. */
-  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private final TaskSettings settings;
   private final long phaseNanos;

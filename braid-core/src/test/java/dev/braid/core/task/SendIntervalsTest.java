@@ -34,7 +34,7 @@ class SendIntervalsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "4, 0", "37, 0", "64, 12500", "272, 50000", "10000, 50000"})
+  @CsvSource({"0, 0", "4, 0", "37, 0", "64, 6250", "272, 25000", "10000, 25000"})
   void onlyLargeClustersHaveRounds(int workerCount, long expectedMicros) {
     assertThat(SendIntervals.computeRoundNanos(workerCount) / 1000).isEqualTo(expectedMicros);
   }

@@ -20,7 +20,10 @@ import java.util.Set;
  */
 final class WorkerRounds {
   /** A worker with a source relays reads, which pass it twice, so its rounds are shorter. */
-  private static final int SOURCE_ROUND_DIVISOR = 8;
+  private static final int SOURCE_ROUND_DIVISOR = 4;
+
+  /** Five fetches then precede each batch, and add at most a fifth of its interval to freshness. */
+  private static final int ROUNDS_PER_FETCH = 2;
 
   private static final Set<TaskKind> RECEIVER_KINDS = Set.of(TaskKind.AGGREGATE, TaskKind.PARTIAL);
 
@@ -63,7 +66,7 @@ final class WorkerRounds {
     transport.setRarePings(
         roundNanos > 0 && !loopsWithSources.isEmpty() && loopsWithReceivers.isEmpty());
     writeDelayNanos = loopsWithSources.cardinality() > 1 ? roundNanos / SOURCE_ROUND_DIVISOR : 0;
-    kafka.setMinLiveFetchInterval(roundNanos);
+    kafka.setMinLiveFetchInterval(ROUNDS_PER_FETCH * roundNanos);
     networkLoop.batchWakeUps(roundNanos == 0 ? Set.of() : Set.copyOf(taskLoops));
     taskLoops.get(loopIndex).batchWakeUps(roundNanos == 0 ? Set.of() : Set.of(networkLoop));
   }
