@@ -434,3 +434,8 @@ The test now also sends those events while the job is down. Its assertions are u
 
 `SendIntervalsTest.intervalsGrowWithTheNumbersOfReceiversAndWorkers` (formerly `CadenceTest`) expects the [new intervals](thin-worker.md), as exactly as before. Its case of 272 workers
 replaces that of 3,000 owners on four workers. The cases of up to 12 workers with few tasks are unchanged.
+
+## Mutations that the checks of lost input made redundant
+
+- `r7-replay-ignores-the-cursors-of-other-receivers` now also removes the check of the applied position, which equals the cursor unless a slot is ahead.
+- `regression-scan-of-a-replaced-topic-omits-first-versions` is deleted. Its test is unchanged, but passes under the mutation, because the version check finds that loss first. A search for another test was ended after four minutes.
