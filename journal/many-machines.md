@@ -150,3 +150,35 @@ One broker lost 48% of its CPU time to other guests then.
 
 More than 200 machines, because no rehearsal was clean. Tasks with state worth the name, 1,000 partitions or a lost broker in these runs.
 Spread against packed sources on real machines.
+
+## The figures of earlier releases
+
+These are **single runs** of [`scripts/scale-run`](../docs/scale-runs.md) with TLS, on virtual machines whose traffic went through tunnels on their own cores.
+Processors differed by up to a factor of 2. Kafka had three replicas, and MinIO one drive in memory. One seller had 25% of the events. Times are
+in milliseconds, over HTTP / in the topic. The sections above have each fault, and a failed run with two workers on each core.
+[Sizing](../docs/sizing.md) draws the conclusions.
+
+| | 64 workers | 338 workers | 40,152 tasks |
+| --- | --- | --- | --- |
+| Commit | 9fd35a9 | b95cf5b, before a rebase | The same |
+| Machines in all, and with workers (nearly all with 2 cores) | 101, 64 | 200, 185 | The 284 workers that were left |
+| Tasks, input partitions | 408, 128 | 6,208, 128 | 40,152, 128 |
+| Stored state of a task | About 1 MB | Up to 60 KB | 2 KB |
+| Events/s | 3M for 135 s, with two bursts of 15 s to 10M | 280,000 for 630 s | 140,000 for 110 s, which the producers missed by 21 s |
+| Faults | 3 machines | A machine every 30 s, a rack, a partition, a coordinator, two hot tasks | A machine, the hot key's owner for 20 s |
+| The job starts in (goal: 30 s) | 1.2 s | 15.1 s on new JVMs | 18.6 s |
+| Outside the faults, p99 (goal: 500) | 280 / **14,460**, with a burst | 222 / **736** | 190 / **1,629** |
+| The hottest key's p99 over HTTP | 1,927 | 431 | 480 |
+| A kill's worst event | 1,386 / 4,539, and in a burst 3,805 / 17,028 | 1,015 to 1,836 / 1,491 to 2,914 | |
+| A silent machine's | 3,045 / 2,650 | 2,131 to 4,065 / 2,308 to 5,519 | |
+| That of over 300 silent tasks | | 4,137 / 5,393 | 2,199 / 3,331 |
+| The worst event off the faults' paths | **3,167 / 26,272** | **2,163 / 3,912** | 1,566 / **2,464** |
+| Oldest `complete_through` outside the faults | **3,087** | **2,328** | **2,499** |
+| Cores of a worker's JVM, idle (goal: 0.02) and loaded | 0.55 loaded | **0.15**, 0.27 | **0.14**, 0.28 |
+| Cores of the busiest coordinator's JVM, typically | 0.3 | 0.3 | 0.3 |
+| Events, all counted exactly | 615M | 174M | 15.5M |
+| P1, P2, P4, P5 | Pass | Pass | Pass |
+| P3 | **Fails** in the bursts | **Fails** outside the faults, as the load starts | **Fails** in the topic, while a broker was slow |
+
+The promises were checked on a second, small job on the same workers. No healthy worker was revoked. On 64 workers the
+[eight result partitions of a view](../docs/sizing.md) were the likely limit of the topic, which was 1.5 to 2 s late even at 3M events/s.

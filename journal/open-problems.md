@@ -236,8 +236,12 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Writes of the cluster state took 5 to 25 s [on 272 workers](saturated-clusters.md#on-272-real-workers), and recoveries waited for them. All three coordinators were then writing, perhaps behind one lock of MinIO.
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
-- Every run on 64 or more workers failed P3 ([many machines](many-machines.md)).
-- The check of `scale-run` has run with 4 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
+- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
+- **Cancelling a job of 5,002 tasks [overloads the store](two-hundred-seventy-two-workers.md#seeding-failed),** since all tasks write their final checkpoints and backups at once. `scale-run seed` needs that cancellation, and fails.
+- A planned move to a worker on a saturated machine stopped two owners for up to 8 s. The first events of a load took up to 3.9 s on such machines, which were then relieved.
+- A killed broker delayed rows in the topic by up to 11.9 s, and sinks needed 20 s more to become fresh.
+- About a minute after a job's start, the store gets 3 to 4 times its usual requests for 15 s.
+- The check of `scale-run` has run with 272 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
 - A start of 40,000 tasks exceeds one S3 prefix's reads. A commit takes several [replication rounds](sink-bursts.md), and `client.rack` is [not supported](follower-fetches.md).
@@ -279,5 +283,8 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.
   `restart-rescans-result-topic`, `resend-blocks-exports` and `stop-times-out-during-row-comparison` are among the last, although an upgrade with a gap and a take-over still compare all rows.
 - `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
+- The driver of `scale-run` also polls with timeouts of 500 ms and 2 s, where it had only 100 ms, so a slow owner's events now count as published earlier.
+- `sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker` makes every worker a client of that broker, so its original schedule is gone. `MoveBudgetTest` no longer counts recoveries.
+- The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.

@@ -1,4 +1,4 @@
-# 272 workers on 166 machines
+# 272 workers on real machines
 
 ## The question
 
@@ -75,3 +75,30 @@ These are counts from run 2, and the conclusions are extrapolated.
 
 Since run 2, the socket rounds have doubled to 50 ms. Run 2 also had almost no state, and lost only single machines. The question is whether the promises still hold with seeded state, and through the other faults of the
 large run: a rack, a coordinator, a broker, a silent source worker and a hot key's partial task. Seeding has never run on separate machines, and the large run can be afforded only once.
+
+### Seeding failed
+
+Seeding first cancels the job. All 5,002 tasks then wrote their final checkpoints and backups at once. MinIO had 3,800 connections and over 70% of its 8 cores busy or stolen, and reads and writes of the cluster state timed out.
+After 76 s, 2,140 tasks still waited for a checkpoint, and the command had given up with "the object store is unreachable". I did not wait to see whether it would end. A stop needs a budget for the job, as
+periodic checkpoints have. The machines were then restarted, and the faults ran without state.
+
+### The faults
+
+A rack of 10 workers was frozen at 25 s, a coordinator killed at 60 s, a source worker frozen at 85 s, the hot key's partial task restarted at 110 s, and a broker killed at 125 s. Machines were replaced after 15 s.
+**P1, P2 and P5 passed. P3 failed for 64 probes, and P4 for 76 tasks.** No healthy worker was revoked during the load.
+
+| | Run 2 | Run 3 |
+| --- | --- | --- |
+| Off the failed paths, median, HTTP / topics | 260 / 344 ms | 389 / 522 and 603 ms |
+| Steady p99 over HTTP | 450 ms | 631 ms |
+| Worst event off those paths | 1.34 / 1.42 s | 8.4 / 4.8 s |
+| Cores of a small machine's two JVMs | 0.251 | 0.221 |
+| Small machines that were at least 80% busy, with stolen time | 1 | 4 |
+
+- **With rounds of 50 ms, the CPU time was 12% lower and the median 130 ms higher,** and the p99 missed the target of 500 ms. The hosts and the faults differed too. The rounds are 25 ms again. The local measurement had predicted a p99 of 430 ms.
+- The slowest events passed machines from which the host stole 24 to 50% of the time. Two workers on one of them were relieved, at 11 s and at 106 s, which moved about 40 tasks.
+- Another such machine's worker was revoked during the job's start, and later got tasks back as an underloaded worker. Two of those took 4.6 and 8.7 s from their assignment to their first row, with 2 KB of state.
+  A planned move should not stop its task before the destination is ready, and a saturated machine should be no destination.
+- While the broker was down, rows took up to 11.9 s in the topic, which the check excuses.
+
+So the pass of run 2 depended on quiet hosts. The three runs took 127 core-hours.
