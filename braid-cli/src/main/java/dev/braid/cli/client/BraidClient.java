@@ -1,7 +1,6 @@
 package dev.braid.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** A blocking, thread-safe client of the HTTP API. Failed requests throw {@link ApiException}. */
 public final class BraidClient {
   private static final int MAX_BATCH_KEY_COUNT = 10_000;
-  private static final int TASK_PAGE_SIZE = 10_000;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** Covers a node's own timeouts for Kafka and the object store. */
@@ -247,17 +245,12 @@ public final class BraidClient {
     return getJson(formatJobPath(job) + "/overview");
   }
 
-  /** Returns the joined pages that {@link #listTasks} parses, with all of their tasks' fields. */
+  /**
+   * Returns the listing that {@link #listTasks} parses, with all of its fields. It has no pages,
+   * because the nodes of an earlier release refuse {@code limit} during an upgrade.
+   */
   public JsonNode getTasks(String job) {
-    ObjectNode listing = Json.MAPPER.createObjectNode();
-    ArrayNode tasks = listing.putArray("tasks");
-    String cursor = null;
-    do {
-      JsonNode page = getTaskPage(job, TASK_PAGE_SIZE, cursor);
-      page.path("tasks").forEach(tasks::add);
-      cursor = page.path("next_cursor").textValue();
-    } while (cursor != null);
-    return listing;
+    return getJson(formatJobPath(job) + "/tasks");
   }
 
   /** Returns at most {@code limit} tasks, from the {@code next_cursor} of the previous page on. */
