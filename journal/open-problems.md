@@ -104,6 +104,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## SQL
 
+- Avro, deduplication, rescaling, dropping a view or sink, and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
 - An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
 - The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
 - The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.
@@ -270,7 +271,7 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
-- `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink. An expected failure shows the other owners' reads.
+- `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink.
 - A seed passes if a version falls after a truncation of which no running task has evidence (`UnrecordedLosses`), and nothing limits the number of such seeds. The cursor of a surviving partial task, and of an owner that has not published it, is not counted as evidence.
 - `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
 - The tests of `rejected_count` after an upgrade demand null where they demanded the total.

@@ -1,0 +1,70 @@
+# Plans for unbuilt features
+
+These plans come from reading the code at 0602436a. None of their steps has been tried.
+
+## Dropping a sink
+Stage indexes are stored everywhere, so keep a tombstone: `SinkPlan.isDropped`. Refuse the reuse of its name.
+1. `PlanChange.comparePlans`: a missing sink is a drop with `allow_drop` (a new field of `Routes.UPDATE_JOB`), and tombstones are skipped. `DerivedSubmission.matchPlan` keeps them.
+2. `JobTopology.listTasks` and `countTasks` omit its tasks. `JobState.listPlacements` must still return those that are assigned, or a revocation leaves them assigned for good.
+   `JobState.needsPlacement` compares the assigned count with `countTasks`, so it must subtract them. `SessionTasks.assignTasks` withdraws them, and `TaskPlanner.replaceEndedEpochs` unassigns them.
+3. Owners keep the mark word (`OwnedRowLayout`). `AggregateTask` builds no `SinkOutput` or `ClaimBarrier` for a tombstone, and `captureMetadata` writes an empty `StoredSink` in its position.
+   Restart owners in place through `LoadedTask.isOutdated` and `AddedSinkPlanner`. Do that *before* the sink tasks stop, or expiry, `LostInputBarrier` and final checkpoints wait for them. So there are two writes.
+4. Add one `JobTopology.listLiveSinks()`, and use it in `ResultTopicMonitor`, `TopicClaimKeeper`, `RetentionKeeper`, `ResultTopicTakeover`, `ClusterReplacement`, `JobRepairer`, `RepairPlanner`, `SinkLag`, `DeliveryTracker`,
+   `StoredJobChecks`, `OffsetCommitter`, `StopOutcome`, `DeletionChecks`, `StopOffset`, `ExternalService`, `Membership`, `KafkaConnectors`, `HorizonRecovery`, `BaseMetadata` and `RowRoutes`. `git grep 'results()\|sinks()'` has about 150 uses.
+
+## Dropping a view
+Drop its sinks first. The view must stay in the sources' evaluation for good (`JobPlan.checkedViews` is that mechanism), or `strict_types` and `rejected_count` change on a replay.
+`ReceiverIndex` and `Receivers` must stop counting its tasks for trimming, emit limits, stop alignment and truncation evidence. Source metadata is indexed by view, so keep the entries.
+A group whose views are all dropped loses its sources. `JobCleaner` deletes the tasks' prefixes. Reads get 404.
+
+## Appending an aggregate
+`RowLayout` groups words by kind, so a new counter shifts every sum. Make the layout a list of generations, with each one's words after the earlier ones'.
+In an owner's row the sinks' marks follow the view's words, and in a partial task's the stamp does. Stored entries therefore need the position map that `getOriginalWidth` gives for added marks, as do `SlotList` blobs and `EntryCodec` frames.
+Order: (1) store the layout, and restart receivers and sinks in place, so that they accept both widths; (2) each source proposes a start offset at or above its emit limit, as `RuleSwitch` and `RuleSwitchPlanner` do; (3) the evaluator
+emits neutral values before it. `ValueHash` already keeps sinks from repeating a version. Report the offsets as `RuleSwitchReport` does. `OutputChanges.appendsColumns` is where the update is recognized.
+
+## Rescaling
+1. `Parallelism` gains `originalAggregateCount`. `KeyRouter.getCandidate` hashes `owner.index() % original`, and `HotKeyThreshold` and `partialCount` use the original. Land that alone.
+2. The topology gets the target count and a set of retired parents. `KeyRouter.getOwnerIndex` returns the child only if its parent is retired. Task ids stay unique if child `j < N` reuses its parent's id, so give it a prefix suffix, as `-rebuild-N` does in `formatTaskPath`.
+3. Sources (`DeltaGroup`, `OutputBuffer`, `ReceiverIndex`, `Receivers`) and `PartialOutput` group by the new modulus, and `Subscription` names its own. This is the largest step, and it changes the packet format.
+4. Children preload with `CheckpointCopy` from the parent's prefix, beside `TaskPreloader`. Do not use `BaseCopy` or `BaseMetadata`: they retire slots and unconfirm all rows, which is right only for new topics.
+5. The parent hands over as in a planned move (`Successor.Phase.HANDOVER`, `prepareHandover`). One write retires it, starts the children above its epoch and restarts the sink tasks that `KeyRouter.listSinkSenders` connects.
+6. A child filters keys in `RunMerger`, `RunScan` and `RowLoader`, beside the `Horizon` filter. `KeyOwnershipCheck` must accept inherited runs. `StoredSlots.keyCount`, the window counts and `StoredExpiredCounts` cannot be split: extend `specs/expiry.pml` first.
+7. `ExportCursor` holds the count. `CopyWriter` already repeats a copy during which the topology changes.
+A cheaper first step is a rescale into a new job: `CopyReader` could give each child the parent's runs. It needs only steps 1 and 6, but new topics and a pause.
+
+## Avro
+A real registry can be installed from Maven Central:
+`mvn dependency:copy -Dartifact=io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all` (101 MB, a runner jar with `lib/`). It was downloaded, never started.
+Its packaged settings enable OIDC and name localhost:8090 and :8585, so disable those and bind it to loopback first. `org.apache.avro:avro:1.12.2` is listed.
+
+1. One derivation. Live reading, chunks, backfills and replays already call `BatchBuilder.addRecords` on a `RecordBatch`, and open their input by
+   `RepairedPartition.openPartition`. The other evaluators are `EarlierGroups`, `SampleCheck` and `braid run`. Add one method that evaluates record `index` of a batch, and use it in the first two callers.
+   Give `RecordBatch` an immutable map from schema id to parsed schema; `ChunkDecoder.selectSample` and `RepairedPartition.convertBatch` must copy it.
+2. A `Connectors` decorator in core (like `ResultTopicGuard`), with an `ObjectStore` and a `SchemaRegistry` interface, so the simulation runs it. Its reader holds a batch until all its ids
+   are resolved: GET `schemas/ID` under the job's prefix, else the registry (`/schemas/ids/ID`, with references inlined), then `compareAndSwap(name, null, ...)`, and always use the stored copy.
+   Pass on the records before the first unresolved id. An unknown id blocks the partition with a new `InputStall.Cause` and problem (docs/operations.md, openapi.yaml).
+   `backup --to` and `submit --from` must copy the schemas, and they must survive the loss of `jobs/`, so keep them under `backups/` too.
+3. Decode into `Field`/`Value` and reuse `FieldConverter`. `DeterminismTest` allows no Avro library in core, so either extend its list or write the binary reader there and test it against Apache Avro.
+   Timestamps must arrive as `LOGICAL_TIMESTAMP` (no unit detection), decimals as in `LogicalType.Decimal`. Arrays go through `JsonArray`, so transcode them to JSON. Bound depth and zero-width elements.
+4. `format = 'avro'` and `schema_registry_url` in `ConnectorOptions` and `SourcePlan`; the URL may change in an update, like `KafkaAddresses`. Credentials belong to the nodes.
+   `SubmitReply` and `TimeUnitCheck` sample raw values and need the schemas. Workers will contact a URL from a job file, so docs/security.md must say so.
+5. Tests: kill with the registry down, an id that the registry changes, schema evolution, truncated records, a backfill and chunks against live reading.
+
+## Deduplication
+It goes through a topic: one job writes the first copy of each id, and a second job counts that topic.
+1. SQL: `SELECT DISTINCT ON (id) *` gives a view with one blob (the payload), the last copy's time, a required retention and exactly one sink. No HTTP reads, rankings, added sinks or imports (`ImportedColumns.listColumns`).
+2. `BatchBuilder`: an empty hot set for that view, so the key is never split.
+3. `SinkOutput`: send a row only without `is_written`; a confirmation sets it and clears the blob. The row's merge must keep the flag, so it needs a `RowMerger` of its own.
+4. `ResultEncoder`/`SnapshotFilter`: omit every key found in the topic, whatever its value. Never `resendAllRows`: stop the job if the topic lost records. `cleanup.policy=delete` in `TopicAdministrator`.
+5. Expiry: `Horizon` takes the time from the key (`KeyTime`), but here it is in the row. That is the largest piece: it needs a row-based expiry in `RowExpirer` and compaction, held back by unconfirmed keys.
+6. A Promela model, mutations and a simulation checker (each id once in the topic, with a payload of one of its copies) before it lands.
+
+## What rankings and prefixes lack
+- Seeds with rankings or distributed views in `SeedRun`. Only `RankingScheduleTest` and `PrefixScheduleTest` (14 seeds with random faults) cover them.
+- Mutations for `RankingMerger.checkReport` and for `KeyCodec.restoreHeader` in `TopicScan`.
+- Tests of 410 for an expired window by prefix, of a ranking on a hopping view, and of rankings after a resume or `--from`.
+- An alternating benchmark of the main job with and without the header branch in `KeyHash` and `KeyRouter`, and of ingest with a ranking.
+- A run with state beyond memory on real processes, and one with many owners.
+- Rescaling must route by `KeyRouter.computeRoutingHash`, and change `listPrefixOwners` too.
+- An import into a distributed view was checked once by a script (100,000 rows), and has no test. `braid run` sorts distributed keys by their prefix length first.
