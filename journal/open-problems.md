@@ -226,7 +226,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 - An idle worker takes about 0.04 cores, where the goal is 0.02. Its heartbeats, probes and notices each wake it, and [no compiler setting](thin-worker.md#compilation-no-default-changed) is a safe default.
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
-- No start among 2,000 stubs has been [free of lapses](control-budgets.md#whose-lapses-they-were), because each saturated its 4 cores. Three coordinators with TLS need a run on 16 or more.
+- **A small cluster takes [52% more CPU time](cost-since-release-0-4-1.md) for live input than release 0.4.1,** and a kill's worst row is 80 ms later. The cause is not known, and the figures in `docs/performance.md` precede it.
+- A coordinator's failover has not been measured [among 2,000 stubs](cost-since-release-0-4-1.md#2000-stub-workers) on enough cores.
 - A coordinator has one network thread. On virtual machines, 2,000 workers would take [an estimated 50 to 93%](control-budgets.md#heartbeats-and-rounds) of it.
 - While the store takes seconds for a write of `cluster/state`, all coordinators write at once, and may delay each other.
 - A control step of over 1 s [stops grants](control-budgets.md#long-steps-still-end-the-grants).
