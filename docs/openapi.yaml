@@ -265,6 +265,7 @@ paths:
                 sql: { type: string }
                 parameters: { type: object, additionalProperties: { type: string } }
                 parallelism: { type: [integer, "null"], minimum: 1, maximum: 100000, description: Aggregate tasks for each view. }
+                start: { type: [boolean, "null"], default: true, description: "With `false`, a new job is stored as cancelled, and a second submission starts it." }
                 from: { type: [string, "null"], description: A cancelled job from whose state the new one starts. }
                 from_copy: { type: [string, "null"], description: "The `description` of a job in another store. The client then uploads each task's base." }
                 import:

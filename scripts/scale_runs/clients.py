@@ -51,8 +51,7 @@ class Clients:
         for role in self.inventory.list_roles(host):
             match role, action:
                 case "driver", "submit" if self.options.state_mb is not None:
-                    arguments = [*job, "--wait-for-restore"]
-                    parts.append(partial(self.run_scale_command, action, arguments))
+                    parts.append(self.submit_seeded_job)
                 case "driver", "submit" | "delete":
                     parts.append(partial(self.run_scale_command, action, job))
                 case "driver", "drain":
@@ -61,12 +60,12 @@ class Clients:
                     parts.append(self.measure_job)
                 case "producer", "run" | "produce":
                     parts.append(self.produce_load)
-                case "producer", "seed":
-                    parts.append(self.seed_state)
                 case "verifier", "run":
                     parts.append(self.verify_topics)
                 case "recorder", "run":
                     parts.append(self.record_history)
+        if action == "submit" and host in self.list_seeder_hosts():
+            parts.append(self.seed_state)
         for fault in self.options.faults if action == "run" else []:
             if fault.kind in PROCESS_SIGNALS and host in self.list_target_hosts([fault]):
                 parts.append(partial(self.inject_fault, fault))
@@ -100,12 +99,18 @@ class Clients:
             arguments += [f"--seeded-rate={self.options.seeded_rate}"]
         return arguments
 
-    def run_program(self, program: str, subcommand: str, arguments: list[str]) -> int:
+    def run_program(
+        self, program: str, subcommand: str, arguments: list[str], is_background: bool = False
+    ) -> int:
+        """With `is_background`, the program leaves the cores and most memory to the workers."""
         variables = self.services.store.get_client_variables()
         if self.services.has_tls:
             variables["BRAID_CA_FILE"] = str(self.services.certificate_file)
             variables["BRAID_TOKEN"] = os.environ["BRAID_ADMIN_TOKEN"]
         command = [str(BIN_DIRECTORY / program), subcommand, *arguments]
+        if is_background:
+            command = ["nice", "-n", "19", *command]
+            variables["BRAID_JAVA_OPTIONS"] = f"-Xmx2g {os.environ.get('BRAID_JAVA_OPTIONS', '')}"
         log_name = f"{self.options.name}-{subcommand}-{self.options.host}.log"
         with open(self.options.output_directory / log_name, "ab") as log:
             return subprocess.call(command, env=os.environ | variables, stdout=log, stderr=log)
@@ -130,15 +135,23 @@ class Clients:
         arguments += [f"--verifier={hosts.index(self.options.host)}", f"--verifiers={len(hosts)}"]
         return self.run_scale_command("verify", arguments + self.format_load_arguments())
 
-    def seed_state(self) -> int:
-        options = self.options
-        hosts = self.inventory.list_hosts("producer")
+    def list_seeder_hosts(self) -> list[str]:
+        hosts = self.inventory.list_hosts("producer") + self.inventory.list_hosts("worker")
+        return [] if self.options.state_mb is None else list(dict.fromkeys(hosts))
+
+    def submit_seeded_job(self) -> int:
         arguments = self.format_job_arguments()
+        arguments += [f"--storage={STORAGE_URI}", f"--seeders={len(self.list_seeder_hosts())}"]
+        arguments += [f"--state-mb={self.options.state_mb}"]
+        arguments += [f"--rack-state-mb={entry}" for entry in self.options.rack_state_mb]
+        return self.run_scale_command("submit", arguments)
+
+    def seed_state(self) -> int:
+        options, hosts = self.options, self.list_seeder_hosts()
+        arguments = ["--job", options.name, f"--storage={STORAGE_URI}"]
         arguments += [f"--seeder={hosts.index(options.host)}", f"--seeders={len(hosts)}"]
-        arguments += [f"--storage={STORAGE_URI}", f"--start-at={self.start_at}"]
-        arguments += [f"--state-mb={options.state_mb}"]
-        arguments += [f"--rack-state-mb={entry}" for entry in options.rack_state_mb]
-        return self.run_scale_command("seed", arguments)
+        arguments += [f"--timeout={options.wait_seconds}s"]
+        return self.run_program("braid-scale", "seed", arguments, is_background=True)
 
     def measure_job(self) -> int:
         readers = ",".join(map(self.services.format_url, self.list_reader_hosts()))

@@ -15,21 +15,14 @@ def run_all_actions(clients: Clients) -> int:
     options, services, store = clients.options, clients.services, clients.services.store
     roles = options.inventory.list_roles(options.host)
     services.start_services()
+    is_ready = clients.run_action("submit") == 0
     if "driver" in roles:
-        is_submitted = clients.run_action("submit") == 0
-        store.write_value("seed-at", choose_time(clients) if is_submitted else FAILED)
-    if "producer" in roles and options.state_mb is not None:
-        seed_at = store.wait_for_value("seed-at")
-        exit_code = 1 if seed_at == FAILED else clients.with_start_time(seed_at).run_action("seed")
-        store.write_value(f"seeder-{options.host}", exit_code)
-    if "driver" in roles:
-        is_ready = is_submitted and (options.state_mb is None or resume_seeded_job(clients))
         store.write_value(
             "start-at", choose_time(clients, options.start_at) if is_ready else FAILED
         )
     start_at = store.wait_for_value("start-at", options.lead_seconds / POLLS_PER_LEAD)
     if start_at == FAILED:
-        print("the job was not started; see the logs of the driver and the producers", flush=True)
+        print("the job was not started; see the logs of the driver and the seeders", flush=True)
         return 1
     if start_at + options.get_load_seconds() < time.time():
         print(f"the run {options.name} ended earlier; pass a new --name", flush=True)
@@ -44,9 +37,3 @@ def run_all_actions(clients: Clients) -> int:
 
 def choose_time(clients: Clients, earliest_time: int = 0) -> int:
     return max(earliest_time, int(time.time()) + clients.options.lead_seconds)
-
-
-def resume_seeded_job(clients: Clients) -> bool:
-    seeders = clients.inventory.list_hosts("producer")
-    has_failure = any(clients.services.store.wait_for_value(f"seeder-{host}") for host in seeders)
-    return not has_failure and clients.run_action("submit") == 0

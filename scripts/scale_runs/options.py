@@ -50,7 +50,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add = parser.add_argument
     add(
         "action",
-        choices=("all", "start", "submit", "seed", *LOAD_ACTIONS, "replace", "delete", "stop"),
+        choices=("all", "start", "submit", *LOAD_ACTIONS, "replace", "delete", "stop"),
     )
     add("--inventory", required=True, type=Path, dest="inventory_path", metavar="FILE")
     add("--host", required=True, help="this machine's name in the inventory")
@@ -64,8 +64,8 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--parallelism", type=int, help="aggregate tasks for each view")
     add("--start-at", type=int, default=0, metavar="EPOCH_SECONDS", help="when the load starts")
     add("--sellers", type=int, help="the load's number of sellers, each with 20 items")
-    add("--state-mb", type=float, help="each owner's seeded state, from `seed` on")
-    add("--rack-state-mb", action="append", default=[], metavar="RACK=MB", help="for `seed`")
+    add("--state-mb", type=float, help="each owner's seeded state, from `submit` on")
+    add("--rack-state-mb", action="append", default=[], metavar="RACK=MB", help="for `submit`")
     add("--readers", type=int, default=32, help="the number of hosts that the driver reads through")
     add("--timeout", default="2m", help="for the workers, a start, a restore and the last rows")
     add("--load", default="", metavar="START:SECONDS:RATE,...")
@@ -94,11 +94,9 @@ def parse_options(description: str, arguments: list[str]) -> Options:
     has_load = re.fullmatch(r"\d+:\d+:\d+(,\d+:\d+:\d+)*", options.load)
     if options.action in LOAD_ACTIONS and not (options.start_at and has_load):
         parser.error(f"the action {options.action} needs --start-at and --load START:SECONDS:RATE")
-    if options.action == "seed" and not (options.start_at and options.state_mb is not None):
-        parser.error("the action seed needs --start-at and --state-mb")
     if options.action == "all" and not (has_load and options.inventory.list_hosts("driver")):
         parser.error("the action all needs --load START:SECONDS:RATE, and a driver")
-    if options.action in ("seed", "all") and not options.inventory.list_hosts("producer"):
+    if options.action == "all" and not options.inventory.list_hosts("producer"):
         parser.error(f"the action {options.action} needs a producer in the inventory")
     if options.state_mb is not None and options.parallelism is None:
         parser.error("--state-mb needs --parallelism")

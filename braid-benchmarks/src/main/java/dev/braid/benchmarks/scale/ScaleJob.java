@@ -58,19 +58,28 @@ final class ScaleJob {
     return new BraidClient(coordinators);
   }
 
+  /** Returns the number of aggregate tasks of each view. */
+  int getOwnerCount() {
+    if (parallelism == null) {
+      throw new CommandException("--state-mb needs --parallelism");
+    }
+    return parallelism;
+  }
+
+  /** Stores the job without starting it. */
+  void createJob(InputOptions input) throws InterruptedException, ExecutionException {
+    BraidClient client = createClient();
+    prepareSubmission(client, input);
+    client.submitJob(
+        name, readSql(input), Map.of("kafka", input.kafka), parallelism, Map.of("start", false));
+  }
+
   /** Returns once all tasks run, with the epoch milliseconds of the submission. */
   long submitJob(InputOptions input, PrintWriter output)
       throws InterruptedException, ExecutionException {
     BraidClient client = createClient();
-    input.createMissingTopic();
-    waitUntil(
-        workerCount + " workers are live",
-        () ->
-            ClusterSampler.listLiveUrls(client.getCluster().path("workers")).size() == workerCount);
-    String sql =
-        PollenfeedJob.readSql(JobInstance.ofName(name), COMMIT_INTERVAL)
-            .replace(
-                "topic = '" + PollenfeedJob.INPUT_TOPIC + "'", "topic = '" + input.topic + "'");
+    prepareSubmission(client, input);
+    String sql = readSql(input);
     long startMillis = System.currentTimeMillis();
     JsonNode status = client.submitJob(name, sql, Map.of("kafka", input.kafka), parallelism);
     waitForState(client, "running");
@@ -78,6 +87,20 @@ final class ScaleJob {
         "%s tasks run on %d workers %d ms after the submission%n",
         status.path("task_count"), workerCount, System.currentTimeMillis() - startMillis);
     return startMillis;
+  }
+
+  private void prepareSubmission(BraidClient client, InputOptions input)
+      throws InterruptedException, ExecutionException {
+    input.createMissingTopic();
+    waitUntil(
+        workerCount + " workers are live",
+        () ->
+            ClusterSampler.listLiveUrls(client.getCluster().path("workers")).size() == workerCount);
+  }
+
+  private String readSql(InputOptions input) {
+    return PollenfeedJob.readSql(JobInstance.ofName(name), COMMIT_INTERVAL)
+        .replace("topic = '" + PollenfeedJob.INPUT_TOPIC + "'", "topic = '" + input.topic + "'");
   }
 
   Map<String, String> listRacksByWorker() {
@@ -116,7 +139,7 @@ final class ScaleJob {
         "timeout after " + timeout + " while waiting until " + description + lastFailure);
   }
 
-  void waitForState(BraidClient client, String state) {
+  private void waitForState(BraidClient client, String state) {
     waitUntil("the job is " + state, () -> hasState(client, state));
   }
 

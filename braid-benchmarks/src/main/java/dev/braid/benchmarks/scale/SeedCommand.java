@@ -1,30 +1,34 @@
 package dev.braid.benchmarks.scale;
 
+import dev.braid.benchmarks.scale.SeedExchange.Outcome;
+import dev.braid.benchmarks.scale.SeedExchange.Round;
+import dev.braid.benchmarks.scale.SeedExchange.Target;
 import dev.braid.benchmarks.state.SeededCheckpoint;
+import dev.braid.benchmarks.state.StateSeeder;
 import dev.braid.cli.CommandException;
-import dev.braid.cli.client.BraidClient;
-import dev.braid.cli.client.TaskInfo;
-import dev.braid.cli.load.Event;
-import dev.braid.cli.load.EventType;
-import dev.braid.cli.load.KafkaEventWriter;
-import dev.braid.cli.pollenfeed.View;
 import dev.braid.connectors.storage.BlockingObjectStore;
 import dev.braid.connectors.storage.BlockingObjectStores;
+import dev.braid.core.host.BaseStores;
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.metadata.MetadataCodec;
+import dev.braid.core.metadata.TaskMetadata;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.transfer.JobDescription;
+import dev.braid.state.CheckpointId;
+import dev.braid.state.StoreSpecification;
+import dev.braid.state.format.Manifest;
 import dev.braid.state.store.StoreSettings;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.io.IOException;
 import java.net.URI;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -33,21 +37,22 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "seed",
     description =
-        "Cancels the submitted job, and writes rows into the checkpoints of one share of its owners. `submit` then resumes it.",
+        "Writes one share of the checkpoints that `submit --state-mb` asks for, and ends with that command.",
     showDefaultValues = true,
     sortOptions = false)
 final class SeedCommand implements Callable<Integer> {
-  /** A task checkpoints only after input, and a seeded checkpoint needs a real one's metadata. */
-  static final Event FIRST_EVENT = new Event(0, 0, EventType.CLICK, 0, 0, 0, 0);
-
   private static final StoreSettings STORE_SETTINGS = StoreSettings.forMemoryBudget(1L << 30);
 
   /** Larger tasks are seeded one at a time, by all cores, which bounds the heap of the sorts. */
   private static final int MAX_CONCURRENT_TASK_ROWS = 1_000_000;
 
+  /** The uploads of all seeders together. More would delay the coordinators' requests. */
+  private static final int MAX_RUNNING_UPLOADS = 256;
+
   @Spec private CommandSpec spec;
-  @Mixin private InputOptions input;
-  @Mixin private ScaleJob job;
+
+  @Option(names = "--job", required = true, description = "The job's name.")
+  private String jobName = "";
 
   @Option(
       names = "--storage",
@@ -56,123 +61,113 @@ final class SeedCommand implements Callable<Integer> {
       description = "The cluster's object store.")
   private URI storage;
 
-  @Option(
-      names = "--start-at",
-      required = true,
-      paramLabel = "EPOCH_SECONDS",
-      description = "When the job is cancelled. Every seeder must have listed its tasks by then.")
-  private long startEpochSeconds;
-
-  @Option(names = "--state-mb", description = "The state of each owner, in MB.")
-  private double megabytes;
-
-  @Option(
-      names = "--rack-state-mb",
-      paramLabel = "RACK=MB",
-      description = "The state of each owner that is now in this rack, if that is more.")
-  private Map<String, Double> megabytesByRack = new HashMap<>();
-
   @Option(names = "--seeder", description = "This seeder's index, from 0.")
   private int seederIndex;
 
   @Option(names = "--seeders", description = "The number of seeders.")
   private int seederCount = 1;
 
-  private record Target(String prefix, SeededRows rows, int rowCount) {}
+  @Option(names = "--timeout", description = "For each request of `submit`, and each upload.")
+  private Duration timeout = Duration.ofMinutes(30);
+
+  private final Semaphore uploadPermits = new Semaphore(0);
 
   @Override
-  public Integer call() throws InterruptedException, IOException {
+  public Integer call() {
     if (seederIndex < 0 || seederIndex >= seederCount) {
       throw new CommandException(
           "--seeder (%d) must be from 0 to below --seeders (%d)"
               .formatted(seederIndex, seederCount));
     }
-    BraidClient client = job.createClient();
-    List<Target> targets = listTargets(client);
-    TimeUnit.MILLISECONDS.sleep(
-        TimeUnit.SECONDS.toMillis(startEpochSeconds) - System.currentTimeMillis());
-    if (seederIndex == 0) {
-      cancelAfterFirstEvent(client);
-    }
-    job.waitForState(client, "cancelled");
-    long startMillis = System.currentTimeMillis();
+    uploadPermits.release((MAX_RUNNING_UPLOADS + seederCount - 1) / seederCount);
     try (BlockingObjectStore store = BlockingObjectStores.openStore(storage)) {
-      Predicate<Target> isLarge = target -> target.rowCount() > MAX_CONCURRENT_TASK_ROWS;
-      long writtenBytes =
-          targets.parallelStream()
-                  .filter(isLarge.negate())
-                  .mapToLong(target -> seedTask(store, target))
-                  .sum()
-              + targets.stream().filter(isLarge).mapToLong(target -> seedTask(store, target)).sum();
-      spec.commandLine()
-          .getOut()
-          .printf(
-              Locale.ROOT,
-              "seeded %d tasks with %d rows and %.1f MB in %d ms%n",
-              targets.size(),
-              targets.stream().mapToLong(Target::rowCount).sum(),
-              writtenBytes / 1e6,
-              System.currentTimeMillis() - startMillis);
-    }
-    return 0;
-  }
-
-  private List<Target> listTargets(BraidClient client) {
-    Map<String, String> racksByWorker = job.listRacksByWorker();
-    if (!racksByWorker.values().containsAll(megabytesByRack.keySet())) {
-      throw new CommandException(
-          "--rack-state-mb has a rack without workers: " + megabytesByRack.keySet());
-    }
-    TaskLayout layout = new TaskLayout(client.listTasks(job.name));
-    List<Target> targets = new ArrayList<>();
-    for (View view : View.values()) {
-      for (int owner = 0; owner < layout.getOwnerCount(); owner++) {
-        TaskInfo task = layout.getTask(TaskLayout.formatOwner(view, owner));
-        if (!task.isRunning()) {
-          throw new CommandException(
-              task.id() + " is " + task.state() + ", but the job must run until --start-at");
+      SeedExchange exchange = new SeedExchange(store, jobName, timeout);
+      for (int roundIndex = 0; ; roundIndex++) {
+        Round round = exchange.waitForRound(roundIndex);
+        if (round.targets().isEmpty()) {
+          return 0;
         }
-        // Placement is periodic in the owner's index, so that could give one seeder a whole rack.
-        if (Math.floorMod(HashCommon.murmurHash3(task.id().hashCode()), seederCount)
-            == seederIndex) {
-          double rackMegabytes =
-              megabytesByRack.getOrDefault(racksByWorker.get(task.worker()), 0.0);
-          targets.add(
-              new Target(
-                  task.storagePrefix(),
-                  new SeededRows(view, owner, layout.getOwnerCount()),
-                  SeededRows.countRows(Math.max(megabytes, rackMegabytes))));
+        try {
+          exchange.publishOutcome(
+              roundIndex, seederIndex, new Outcome(seedShare(exchange, round), ""));
+        } catch (RuntimeException | OutOfMemoryError failure) {
+          exchange.publishOutcome(roundIndex, seederIndex, new Outcome(0, failure.toString()));
+          throw failure;
         }
       }
     }
-    return targets;
   }
 
-  private void cancelAfterFirstEvent(BraidClient client) throws IOException {
-    try (KafkaEventWriter writer = input.openProbeWriter()) {
-      writer.writeEvent(FIRST_EVENT, 0, () -> {});
-    }
-    job.waitUntil(
-        "a source has read the first event",
-        () ->
-            client.listTasks(job.name).stream()
-                .anyMatch(
-                    task ->
-                        task.partition() != null
-                            && task.metrics().getOrDefault("position", 0L) > 0));
-    client.cancelJob(job.name, /* deleteState= */ false);
+  /** Returns the written bytes. */
+  private long seedShare(SeedExchange exchange, Round round) {
+    long startMillis = System.currentTimeMillis();
+    JobTopology job = JobDescription.decodeDescription(round.jobDescription()).topology();
+    List<Target> targets =
+        IntStream.range(0, round.targets().size())
+            .filter(index -> index % seederCount == seederIndex)
+            .mapToObj(round.targets()::get)
+            .toList();
+    boolean hasLargeTask =
+        targets.stream().anyMatch(target -> target.toRow() > MAX_CONCURRENT_TASK_ROWS);
+    long writtenBytes =
+        (hasLargeTask ? targets.stream() : targets.parallelStream())
+            .mapToLong(target -> seedTask(exchange, job, target))
+            .sum();
+    spec.commandLine()
+        .getOut()
+        .printf(
+            Locale.ROOT,
+            "seeded %d tasks with %d rows and %.1f MB in %d ms%n",
+            targets.size(),
+            targets.stream().mapToLong(target -> target.toRow() - target.fromRow()).sum(),
+            writtenBytes / 1e6,
+            System.currentTimeMillis() - startMillis);
+    return writtenBytes;
   }
 
-  private static long seedTask(BlockingObjectStore store, Target target) {
-    long[] numbers = LongStream.range(0, target.rowCount()).toArray();
-    SeededCheckpoint.sortByHash(numbers, target.rows()::encodeKey);
+  private long seedTask(SeedExchange exchange, JobTopology job, Target target) {
+    int viewIndex =
+        job.plan().views().stream()
+            .map(ViewPlan::name)
+            .toList()
+            .indexOf(target.view().getViewName());
+    TaskId task = new TaskId(TaskKind.AGGREGATE, viewIndex, target.owner());
+    String prefix = job.getStoragePrefix(task);
+    SeededRows rows =
+        new SeededRows(target.view(), target.owner(), job.parallelism().aggregateCount());
+    long[] numbers = LongStream.range(target.fromRow(), target.toRow()).toArray();
+    SeededCheckpoint.sortByHash(numbers, rows::encodeKey);
     SeededCheckpoint checkpoint =
         new SeededCheckpoint(
-            store,
-            target.prefix(),
+            target.fromRow() == 0
+                ? describeEmptyState(job, task)
+                : StateSeeder.readManifest(exchange.store(), prefix),
+            (name, content) -> uploadObject(exchange, prefix + name, content),
             STORE_SETTINGS.segmentBytes() / SeededRows.ROW_BYTES,
             STORE_SETTINGS.blockBytes());
-    checkpoint.writeRun(numbers, target.rows()::encodeKey, target.rows()::fillWords);
+    checkpoint.writeRun(numbers, rows::encodeKey, rows::fillWords);
     return checkpoint.writeManifest();
+  }
+
+  /** The checkpoint after this one precedes those of all epochs. No row in it is unconfirmed. */
+  private static Manifest describeEmptyState(JobTopology job, TaskId task) {
+    StoreSpecification store = BaseStores.specifyStore(job, task);
+    return new Manifest(
+        new CheckpointId(0, 0),
+        store.merger().getWidth(),
+        store.residentWidth(),
+        List.of(),
+        List.of(),
+        MetadataCodec.encodeMetadata(TaskMetadata.createInitial(job, task)),
+        store.stateName());
+  }
+
+  private void uploadObject(SeedExchange exchange, String name, byte[] content) {
+    uploadPermits.acquireUninterruptibly();
+    try {
+      exchange.putObject(name, content);
+    } finally {
+      uploadPermits.release();
+    }
   }
 }

@@ -1,13 +1,15 @@
 package dev.braid.benchmarks.scale;
 
-import dev.braid.cli.client.BraidClient;
-import dev.braid.cli.client.TaskInfo;
+import dev.braid.cli.CommandException;
+import dev.braid.connectors.storage.BlockingObjectStore;
+import dev.braid.connectors.storage.BlockingObjectStores;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -26,51 +28,36 @@ final class SubmitCommand implements Callable<Integer> {
   @Mixin private ScaleJob job;
 
   @Option(
-      names = "--wait-for-restore",
-      description = "Also waits until all owners have downloaded their state.")
-  private boolean waitsForRestore;
+      names = "--state-mb",
+      description = "The state of each owner, in MB, which the processes of `seed` write.")
+  private @Nullable Double megabytes;
+
+  @Option(
+      names = "--rack-state-mb",
+      paramLabel = "RACK=MB",
+      description = "The state of each owner that starts in this rack, if that is more.")
+  private Map<String, Double> megabytesByRack = new HashMap<>();
+
+  @Option(names = "--storage", paramLabel = "URI", description = "The cluster's object store.")
+  private @Nullable URI storage;
+
+  @Option(names = "--seeders", description = "The number of processes of `seed`.")
+  private int seederCount = 1;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
     PrintWriter output = spec.commandLine().getOut();
-    long startMillis = job.submitJob(input, output);
-    if (waitsForRestore) {
-      Map<String, TaskInfo> owners = waitForRestore();
-      output.printf(
-          "all state is local %d ms after the submission%n",
-          System.currentTimeMillis() - startMillis);
-      Map<String, String> racksByWorker = job.listRacksByWorker();
-      Map<String, Long> bytesByRack = new TreeMap<>();
-      owners
-          .values()
-          .forEach(
-              owner ->
-                  bytesByRack.merge(
-                      racksByWorker.getOrDefault(owner.worker(), "none"),
-                      owner.restoredBytes(),
-                      Long::sum));
-      output.println("restored bytes by rack: " + bytesByRack);
+    if (megabytes == null) {
+      job.submitJob(input, output);
+      return 0;
+    }
+    if (storage == null) {
+      throw new CommandException("--state-mb needs --storage");
+    }
+    try (BlockingObjectStore store = BlockingObjectStores.openStore(storage)) {
+      new SeededStart(job, new SeedExchange(store, job.name, job.timeout), seederCount, output)
+          .startJob(input, megabytes, megabytesByRack);
     }
     return 0;
-  }
-
-  /** A listing of a large job lacks the metrics of some workers, so several are merged. */
-  private Map<String, TaskInfo> waitForRestore() {
-    BraidClient client = job.createClient();
-    Map<String, TaskInfo> owners = new HashMap<>();
-    job.waitUntil(
-        "all state is local",
-        () -> {
-          client.listTasks(job.name).stream()
-              .filter(task -> task.kind().equals("aggregate"))
-              .forEach(
-                  task ->
-                      owners.merge(
-                          task.id(),
-                          task,
-                          (earlier, later) -> earlier.isStateLocal() ? earlier : later));
-          return owners.values().stream().allMatch(TaskInfo::isStateLocal);
-        });
-    return owners;
   }
 }

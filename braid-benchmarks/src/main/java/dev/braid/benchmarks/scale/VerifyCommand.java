@@ -79,8 +79,6 @@ final class VerifyCommand implements Callable<Integer> {
               expectedRows.countEvents(probes::createEvent, probes.size());
               expectedRows.countEvents(hotKeyProbes::createEvent, hotKeyProbes.countEvents());
               expectedRows.countEvents(events::createEvent, events.countEvents());
-              expectedRows.countEvents(
-                  index -> SeedCommand.FIRST_EVENT, load.seededMegabytes == null ? 0 : 1);
               keyFilters.forEach(expectedRows::retainKeys);
               load.sleepUntil(Duration.ofSeconds(load.getDurationSeconds()));
               keyFilters.forEach(

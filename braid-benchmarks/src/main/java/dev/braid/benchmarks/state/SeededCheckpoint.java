@@ -1,6 +1,5 @@
 package dev.braid.benchmarks.state;
 
-import dev.braid.connectors.storage.BlockingObjectStore;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.format.CheckpointObject;
 import dev.braid.state.format.EncodedSegment;
@@ -11,12 +10,11 @@ import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -28,8 +26,7 @@ import java.util.stream.IntStream;
 public final class SeededCheckpoint {
   private static final long NUMBER_MASK = Integer.MAX_VALUE;
 
-  private final BlockingObjectStore store;
-  private final String prefix;
+  private final BiConsumer<ObjectName, byte[]> objectWriter;
   private final int segmentRowCount;
   private final int blockBytes;
   private final Manifest previous;
@@ -38,14 +35,16 @@ public final class SeededCheckpoint {
   private final AtomicLong segmentCount = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
 
-  /** Throws {@link UncheckedIOException} if the task at {@code prefix} has no checkpoint. */
+  /** {@code objectWriter} stores an object under the task's prefix. It runs on any thread. */
   public SeededCheckpoint(
-      BlockingObjectStore store, String prefix, int segmentRowCount, int blockBytes) {
-    this.store = store;
-    this.prefix = prefix;
+      Manifest previous,
+      BiConsumer<ObjectName, byte[]> objectWriter,
+      int segmentRowCount,
+      int blockBytes) {
+    this.objectWriter = objectWriter;
     this.segmentRowCount = segmentRowCount;
     this.blockBytes = blockBytes;
-    previous = StateSeeder.readManifest(store, prefix);
+    this.previous = previous;
     id = new CheckpointId(previous.id().epoch(), previous.id().sequence() + 1);
     runs = new ArrayList<>(previous.runs());
   }
@@ -119,11 +118,7 @@ public final class SeededCheckpoint {
   }
 
   private void putObject(ObjectName name, byte[] content) {
-    try {
-      store.put(prefix + name, content);
-      writtenBytes.addAndGet(content.length);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    objectWriter.accept(name, content);
+    writtenBytes.addAndGet(content.length);
   }
 }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * Gives stopped aggregate tasks their accounts' history. It adds one checkpoint to each, whose runs
  * the store's own encoders write, and whose metadata is that of the task's newest checkpoint.
  */
-final class StateSeeder {
+public final class StateSeeder {
   private static final int RANKS_PER_CHUNK = 1 << 20;
 
   private final AccountJob job;
@@ -44,7 +44,7 @@ final class StateSeeder {
   }
 
   /** Returns the manifest of a task's newest checkpoint. */
-  static Manifest readManifest(BlockingObjectStore store, String prefix) {
+  public static Manifest readManifest(BlockingObjectStore store, String prefix) {
     try {
       ObjectName name =
           store.list(prefix).stream()
@@ -89,7 +89,11 @@ final class StateSeeder {
 
   private void seedTask(String prefix, long[] accounts) {
     SeededCheckpoint checkpoint =
-        new SeededCheckpoint(store, prefix, segmentBytes / Accounts.ENTRY_BYTES, blockBytes);
+        new SeededCheckpoint(
+            readManifest(store, prefix),
+            (name, content) -> putObject(store, prefix + name, content),
+            segmentBytes / Accounts.ENTRY_BYTES,
+            blockBytes);
     for (int run = 0; run < job.accounts().getRunCount(); run++) {
       writeRun(checkpoint, run, accounts);
     }
@@ -114,5 +118,13 @@ final class StateSeeder {
           Arrays.fill(words, 0, countWords, totals.version());
           words[countWords] = totals.amount();
         });
+  }
+
+  private static void putObject(BlockingObjectStore store, String name, byte[] content) {
+    try {
+      store.put(name, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

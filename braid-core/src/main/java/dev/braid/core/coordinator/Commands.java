@@ -12,6 +12,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
+import dev.braid.core.placement.JobDefinition.Phase;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.placement.TopicRetention;
@@ -67,6 +68,11 @@ public final class Commands {
   /** Stores a new job, or resumes a cancelled one that has the same name and plan. */
   public void submitJob(JobSubmission submission, Callback<JobTopology> callback) {
     addOperation(new SubmitOperation(submission, random), callback);
+  }
+
+  /** Stores a new job as cancelled. It starts when it is resumed. */
+  public void createJob(JobSubmission submission, Callback<JobTopology> callback) {
+    addOperation(new SubmitOperation(submission, Phase.CANCELLED, random), callback);
   }
 
   /**

@@ -32,6 +32,7 @@ final class SubmitOperation implements Operation<JobTopology> {
   /** The plan with which a stored job resumes, or null if the name must be unused. */
   private final @Nullable JobPlan resumedPlan;
 
+  private final Phase initialPhase;
   private final String uniqueName;
 
   private @Nullable ResumeOperation resumption;
@@ -40,6 +41,10 @@ final class SubmitOperation implements Operation<JobTopology> {
   private int draftedJobId;
 
   SubmitOperation(JobSubmission submission, RandomGenerator random) {
+    this(submission, Phase.RUNNING, random);
+  }
+
+  SubmitOperation(JobSubmission submission, Phase initialPhase, RandomGenerator random) {
     this(
         submission.name(),
         (state, id, uniqueName) ->
@@ -54,16 +59,22 @@ final class SubmitOperation implements Operation<JobTopology> {
                     submission.results())
                 .withOrigin(submission.origin())
                 .withFile(submission.file()),
-        submission.origin() == null ? submission.plan() : null,
+        submission.origin() == null && initialPhase == Phase.RUNNING ? submission.plan() : null,
+        initialPhase,
         random);
   }
 
   SubmitOperation(DerivedSubmission submission, RandomGenerator random) {
-    this(submission.name(), submission::createTopology, null, random);
+    this(submission.name(), submission::createTopology, null, Phase.RUNNING, random);
   }
 
   private SubmitOperation(
-      String name, JobFactory factory, @Nullable JobPlan resumedPlan, RandomGenerator random) {
+      String name,
+      JobFactory factory,
+      @Nullable JobPlan resumedPlan,
+      Phase initialPhase,
+      RandomGenerator random) {
+    this.initialPhase = initialPhase;
     this.name = name;
     this.factory = factory;
     this.resumedPlan = resumedPlan;
@@ -114,7 +125,7 @@ final class SubmitOperation implements Operation<JobTopology> {
     JobTopology topology = factory.createTopology(state, draft.allocateJobId(), uniqueName);
     draftedJobId = topology.id();
     checkResultTopics(state, topology);
-    draft.putJob(createDefinition(state, topology));
+    draft.putJob(createDefinition(state, topology).withPhase(initialPhase));
   }
 
   /** Refuses a new or extended plan that would make the cluster state too large for its nodes. */

@@ -153,6 +153,10 @@ final class JobSubmitter {
             "job '%s' already exists in state %s; 'braid submit --update' adds views and sinks to it"
                 .formatted(job.name(), Labels.formatEnum(existing.state())));
       }
+      if (!request.startsJob()) {
+        throw HttpException.ofConflict(
+            "job '%s' already exists, but start=false needs an unused name".formatted(job.name()));
+      }
       checkParallelism(request, job);
       PlanChange.checkResumption(job, request.plan());
       JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
@@ -163,7 +167,9 @@ final class JobSubmitter {
               .resumeJob(moved.withRankingsOf(request.plan()).withFile(request.file()), callback);
     }
     JobSubmission submission = prepareNewJob(request, cluster);
-    return (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback);
+    return request.startsJob()
+        ? (coordinator, callback) -> coordinator.getCommands().submitJob(submission, callback)
+        : (coordinator, callback) -> coordinator.getCommands().createJob(submission, callback);
   }
 
   private static void checkParallelism(SubmitRequest request, JobTopology job) {

@@ -56,6 +56,7 @@ final class Routes {
               "from_copy",
               "accept_loss",
               "resume_from",
+              "start",
               "import");
   static final Route UPDATE_JOB =
       Route.ofCommand(PUT, "/v1/jobs/{job}")

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
  * @param origin null unless the job starts from the state of another one
  * @param imports null unless the job starts from imported rows
+ * @param startsJob false if a new job is to be stored as cancelled
  */
 record SubmitRequest(
     String name,
@@ -41,7 +42,8 @@ record SubmitRequest(
     List<ViewPlan> recompiledViews,
     @Nullable OriginRequest origin,
     @Nullable ImportRequest imports,
-    JobFile file) {
+    JobFile file,
+    boolean startsJob) {
   private static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -71,6 +73,13 @@ record SubmitRequest(
     ImportRequest imports = ImportRequest.parseFields(root);
     if (imports != null && origin != null) {
       throw HttpException.ofBadRequest("import excludes from and from_copy");
+    }
+    if (root.hasNonNull("start") && !root.get("start").isBoolean()) {
+      throw HttpException.ofBadRequest("start must be true or false");
+    }
+    boolean startsJob = !root.hasNonNull("start") || root.get("start").booleanValue();
+    if (!startsJob && (imports != null || origin != null)) {
+      throw HttpException.ofBadRequest("start=false excludes import, from and from_copy");
     }
     String storedName = origin == null ? name : origin.jobName();
     JobDescription copy = origin == null ? null : origin.copy();
@@ -106,7 +115,8 @@ record SubmitRequest(
         recompiledViews,
         origin,
         imports,
-        new JobFile(sql, parameters));
+        new JobFile(sql, parameters),
+        startsJob);
   }
 
   /** Returns the views of a new job with {@code sql} that differ from those of {@code plan}. */

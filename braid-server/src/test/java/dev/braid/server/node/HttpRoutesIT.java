@@ -86,6 +86,47 @@ class HttpRoutesIT {
   }
 
   @Test
+  void jobThatIsStoredWithoutAStartRunsAfterASecondSubmission() throws IOException {
+    cluster.kafka.createTopic("deferred", 2);
+    cluster.produceRecords("deferred", 0, List.of(formatEvent("a")));
+    Map<String, String> parameters =
+        Map.of(
+            "kafka",
+            cluster.kafka.getBootstrapServers(),
+            "input",
+            "deferred",
+            "output",
+            "deferred-results");
+    Map<String, Object> body =
+        Map.of(
+            "name",
+            "deferred",
+            "sql",
+            SQL,
+            "parameters",
+            parameters,
+            "parallelism",
+            4,
+            "start",
+            false);
+
+    Reply reply = client.post("/v1/jobs", body);
+
+    assertThat(reply.status()).as(reply.text()).isEqualTo(201);
+    assertThat(reply.parseJson().get("state").textValue()).isEqualTo("cancelled");
+    assertThat(client.post("/v1/jobs", body).status()).isEqualTo(409);
+    assertBadRequest(
+        client.post("/v1/jobs", Map.of("name", "other", "sql", SQL, "start", "false")),
+        "start must be true or false");
+    assertThat(submitJob("deferred", "deferred", "deferred-results").status()).isEqualTo(201);
+    readRow(client, "/v1/jobs/deferred/views/shops/rows/a", 1);
+    waitUntilAsserted(
+        () ->
+            assertThat(client.get("/v1/jobs/deferred/tasks").parseJson().findValuesAsText("epoch"))
+                .containsOnly("1"));
+  }
+
+  @Test
   void everyNodeReadsArbitraryKeys() throws IOException {
     List<String> keys = List.of("a/b", "a+b", "a b", "", ".", "..", "%2F", "?#&", "日本🛒", "\"\\\n");
     startJob("keys", keys.stream().map(HttpRoutesIT::formatEvent).toList());

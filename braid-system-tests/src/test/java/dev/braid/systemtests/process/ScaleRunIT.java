@@ -77,12 +77,12 @@ class ScaleRunIT {
       runOnAllHosts("stop");
     }
 
-    // The load has 18,000 events, and the seeding one. Each second adds 1,000 unique probes, 32 hot
+    // The load has 18,000 events. Each second adds 1,000 unique probes, 32 hot
     // probes and 2,000 tracked events.
     int updateCount = 0;
     for (int host : List.of(1, 3)) {
       String report = readReport("scale-verify-" + NETWORK + host + ".log");
-      assertThat(report).contains("42257 events", " 0 violations", "P2 passed", "P5 passed");
+      assertThat(report).contains("42256 events", " 0 violations", "P2 passed", "P5 passed");
       updateCount +=
           Pattern.compile("(\\d+) updates of seeded keys")
               .matcher(report)
