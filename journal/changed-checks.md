@@ -439,3 +439,9 @@ replaces that of 3,000 owners on four workers. The cases of up to 12 workers wit
 
 - `r7-replay-ignores-the-cursors-of-other-receivers` now also removes the check of the applied position, which equals the cursor unless a slot is ahead.
 - `regression-scan-of-a-replaced-topic-omits-first-versions` is deleted. Its test is unchanged, but passes under the mutation, because the version check finds that loss first. A search for another test was ended after four minutes.
+
+## The last listing of `scale-run`
+
+The driver waited for a listing in which all tasks ran, and then checked a second one. At 272 workers rebalancing stopped seven tasks between the two, and P1 failed for an exact run.
+Among 2,000 workers no listing may be free of moves. Each task must now run in at least one listing after the last rows were checked. A task that stays stopped still fails P1.
+A task that fails for good between two of those listings would be missed, as one that failed after the last listing always was.

@@ -7,3 +7,24 @@ Nothing has run in that shape. Does one tunnel carry the packets of 12 workers, 
 and in a burst of 10M? Does a MinIO cluster work on separate machines? One machine with 32 cores cannot even write that load.
 
 The smallest cluster that answers this has the full load, and the 272 workers from which on sources and rounds behave as they do among 2,000. It has 93 machines and 548 cores.
+
+## The first run, on 96a3ac46
+
+| Role | Machines and cores | Median and highest use at 3M events/s, in cores | Median and highest stolen time |
+| --- | --- | --- | --- |
+| Owners, 12 workers each | 20 with 8 | 2.3 and 3.1 for the JVMs, and 0.7 for the tunnel | 9 and 34% |
+| Source workers | 32 with 4 | 0.69 and 0.93 | 5 and 63% |
+| Brokers | 20 with 6 | 1.2 and 2.0, and 0.9 for the tunnel | 18 and 59% |
+| MinIO | 4 with 4 | 1.4 for 350 requests a second | 12 and 34% |
+| Producers, verifiers | 9 and 4 with 8 | 0.9 and 2.2 | 2 and 5% |
+
+The job had 200 partitions and 5,174 tasks, and started in 10 s. The load was 3M events/s for 120 s. A machine with 12 workers was frozen at 35 s, and a source worker killed at 100 s.
+**All 465M events were exact. P2 and P5 passed, and P3 and P4 failed.** The driver also reported P1, for seven tasks that were moving during its last listing ([changed checks](changed-checks.md#the-last-listing-of-scale-run)). It cost 59 core-hours.
+
+- **The shape works.** No tunnel process took over 0.6 cores. Until the store failed, HTTP had a p99 of 420 to 530 ms off the faults' paths, also in the burst.
+- **The burst reached only 7.5M events/s,** and lasted 25 s, because Kafka took no more. The input takes 56 bytes an event. The producers wrote 9,000 small batches a second, and now write 1,800.
+- **The store was overloaded,** with 1,500 requests a second, and 5,500 at 91 s. Reads and writes of the cluster state timed out on all coordinators, so the frozen machine's tasks were placed after 4 s, and the source worker's after 12 s.
+- **Then healthy workers were revoked,** because they "cannot reach the object store". They all used the slowest MinIO server. A fifth of all tasks restarted, and events were up to 30 s late.
+- **The topic's p99 was 1.4 to 2 s,** and 5.5 s in the burst, with a median of 0.6 s. The hosts stole over half of the time of some brokers, for minutes.
+
+I had expected the source workers to be the limit. They were nearly idle.

@@ -165,6 +165,8 @@ class Clients:
         faults = [fault for fault in self.options.faults if fault.kind not in TASK_HOLD_SECONDS]
         arguments += [f"--fault-log={self.write_faults_file('host-faults', faults, None)}"]
         arguments += [f"--clock-error={self.options.clock_error}"]
+        raw_directory = self.options.output_directory / f"{self.options.name}-raw"
+        arguments += [f"--raw-directory={raw_directory}"]
         if self.options.replace_after is not None:
             workers = {worker for fault in faults for worker in fault.list_workers(self.inventory)}
             arguments += [f"--replaced-worker={worker}" for worker in sorted(workers)]

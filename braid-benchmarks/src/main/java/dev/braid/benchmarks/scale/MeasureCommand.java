@@ -13,7 +13,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -88,6 +90,11 @@ final class MeasureCommand implements Callable<Integer> {
   @Option(names = "--warm-up", description = "The load that the steady figures leave out.")
   private Duration warmUp = Duration.ofSeconds(30);
 
+  @Option(
+      names = "--raw-directory",
+      description = "Receives each probe's delays, the tasks' workers and the recoveries.")
+  private Path rawDirectory = Path.of("raw-results");
+
   @Override
   public Integer call() throws InterruptedException, ExecutionException, IOException {
     PrintWriter output = spec.commandLine().getOut();
@@ -129,12 +136,17 @@ final class MeasureCommand implements Callable<Integer> {
       sampler.stopSampling();
       executor.shutdownNow();
     }
+    RawResults rawResults = new RawResults(rawDirectory);
+    rawResults.writeProbes(run.probes, initialTasks, load.getStartMillis());
+    rawResults.writeTasks("initial-tasks", initialTasks);
     TaskLayout finalTasks = new TaskLayout(listFinalTasks(client, output));
-    recoveries.addStatus(client.getJob(job.name));
+    rawResults.writeTasks("final-tasks", finalTasks);
+    job.waitUntil("the job's status is read", () -> pollStatus(client, recoveries, output));
     for (Path faultLog : faultLogs) {
       faults.addAll(LoggedFault.readFaults(faultLog));
     }
     JsonNode entries = recoveries.listRecoveries();
+    rawResults.writeRecoveries(entries);
     new ProbeReport(
             run.probes,
             run.hotKeyProbes,
@@ -162,26 +174,49 @@ final class MeasureCommand implements Callable<Integer> {
     return fault.restartTask(new BraidClient(readers), job.name, hotKey);
   }
 
-  private void pollStatus(BraidClient client, RecoveryCollector recoveries, PrintWriter output) {
+  /** Returns whether the request has succeeded. */
+  private boolean pollStatus(BraidClient client, RecoveryCollector recoveries, PrintWriter output) {
     try {
       recoveries.addStatus(client.getJob(job.name));
+      return true;
     } catch (ApiException failure) {
       output.println("a request for the job's status has failed: " + failure.getMessage());
+      return false;
     }
   }
 
-  /** Waits for the last recoveries. The check of P1 names each task that still does not run. */
+  /**
+   * Waits for the last recoveries. Rebalancing can stop a few other tasks at each moment, so a task
+   * keeps its latest entry in which it ran. The check of P1 names each task that has none.
+   */
   private List<TaskInfo> listFinalTasks(BraidClient client, PrintWriter output) {
+    Map<String, TaskInfo> tasksById = new LinkedHashMap<>();
     try {
       job.waitUntil(
-          "all tasks run", () -> client.listTasks(job.name).stream().allMatch(TaskInfo::isRunning));
+          "all tasks run",
+          () -> {
+            for (TaskInfo task : timeTaskListing(client, output)) {
+              tasksById.merge(
+                  task.id(),
+                  task,
+                  (earlier, later) -> earlier.isRunning() && !later.isRunning() ? earlier : later);
+            }
+            return tasksById.values().stream().allMatch(TaskInfo::isRunning);
+          });
     } catch (CommandException timeout) {
+      if (tasksById.isEmpty()) {
+        throw timeout;
+      }
       output.println(timeout.getMessage());
     }
+    return List.copyOf(tasksById.values());
+  }
+
+  private List<TaskInfo> timeTaskListing(BraidClient client, PrintWriter output) {
     long startMillis = System.currentTimeMillis();
     List<TaskInfo> tasks = client.listTasks(job.name);
     output.printf(
-        "the task listing took %d ms; %d of %d tasks have metrics%n",
+        "a task listing took %d ms; %d of %d tasks have metrics%n",
         System.currentTimeMillis() - startMillis,
         tasks.stream().filter(task -> !task.metrics().isEmpty()).count(),
         tasks.size());

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /** The probes' delays: over time, outside all incidents, and on and off each incident's path. */
 final class ProbeReport {
   private static final int INTERVAL_SECONDS = 10;
+  private static final int MAX_LISTED_WORKERS = 6;
 
   private final UniqueProbes probes;
   private final HotKeyProbes hotKeyProbes;
@@ -107,7 +108,9 @@ final class ProbeReport {
             + "  on the path: %s%n  off the path: %s%n  hot key=%s, %s%n",
         (incident.startMillis - startMillis) / 1e3,
         incident.causes,
-        incident.workers,
+        incident.workers.size() <= MAX_LISTED_WORKERS
+            ? incident.workers
+            : incident.workers.size() + " workers",
         incident.tasks.size(),
         incident.placedAfterMillis,
         incident.runningAfterMillis,

@@ -25,6 +25,11 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     sortOptions = false)
 final class ProduceCommand implements Callable<Integer> {
+  /** A range is one batch. Smaller ones cost the brokers more in requests than in bytes. */
+  private static final int RANGES_PER_SECOND = 200;
+
+  private static final int MAX_RANGE_SIZE = 1500;
+
   @Spec private CommandSpec spec;
   @Mixin private InputOptions input;
   @Mixin private LoadOptions load;
@@ -87,11 +92,13 @@ final class ProduceCommand implements Callable<Integer> {
             input.kafka, input.topic, Partitioning.COMPRESSED_RANGES, threadCount);
     load.sleepUntil(Duration.ofSeconds(period.startSeconds()));
     long startNanos = System.nanoTime();
+    int eventsPerSecond = Math.max(1, period.eventsPerSecond() / producerCount);
     LoadRunner runner =
         LoadRunner.startLoad(
             index -> generator.generateEvent(firstIndex + index * producerCount + producerIndex),
-            Math.max(1, period.eventsPerSecond() / producerCount),
+            eventsPerSecond,
             (period.countEvents() - producerIndex + producerCount - 1) / producerCount,
+            Math.max(1, Math.min(MAX_RANGE_SIZE, eventsPerSecond / RANGES_PER_SECOND)),
             writers);
     long eventCount = runner.awaitCompletion();
     return "%s: wrote %d events in %d ms, at most %d ms behind schedule"

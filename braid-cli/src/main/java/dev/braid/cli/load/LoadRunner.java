@@ -35,14 +35,12 @@ public final class LoadRunner {
   private final List<CompletableFuture<Void>> completions = new ArrayList<>();
   private volatile boolean isStopping;
 
-  private LoadRunner(LongFunction<Event> events, int eventsPerSecond, long eventLimit) {
+  private LoadRunner(
+      LongFunction<Event> events, int eventsPerSecond, long eventLimit, int rangeSize) {
     this.events = events;
     this.eventsPerSecond = eventsPerSecond;
     this.eventLimit = eventLimit;
-    rangeSize =
-        eventsPerSecond == UNLIMITED_RATE
-            ? MAX_RANGE_SIZE
-            : Math.max(1, Math.min(MAX_RANGE_SIZE, eventsPerSecond / 1_000));
+    this.rangeSize = rangeSize;
   }
 
   /** Starts writing at most {@code eventLimit} events. The threads close their writers. */
@@ -51,7 +49,21 @@ public final class LoadRunner {
       int eventsPerSecond,
       long eventLimit,
       List<? extends EventWriter> writers) {
-    LoadRunner runner = new LoadRunner(events, eventsPerSecond, eventLimit);
+    int rangeSize =
+        eventsPerSecond == UNLIMITED_RATE
+            ? MAX_RANGE_SIZE
+            : Math.max(1, Math.min(MAX_RANGE_SIZE, eventsPerSecond / 1_000));
+    return startLoad(events, eventsPerSecond, eventLimit, rangeSize, writers);
+  }
+
+  /** Starts a load whose writers get {@code rangeSize} events in each call. */
+  public static LoadRunner startLoad(
+      LongFunction<Event> events,
+      int eventsPerSecond,
+      long eventLimit,
+      int rangeSize,
+      List<? extends EventWriter> writers) {
+    LoadRunner runner = new LoadRunner(events, eventsPerSecond, eventLimit, rangeSize);
     writers.forEach(runner::startThread);
     return runner;
   }
