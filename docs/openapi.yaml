@@ -558,6 +558,55 @@ paths:
                   has_size_limit: { type: boolean, description: Whether `retention.bytes` may delete the records earlier. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/schemas:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    get:
+      operationId: listSchemas
+      summary: List the Avro schemas that a job has stored
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+      responses:
+        "200":
+          description: The schemas, ordered by id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [schemas]
+                properties:
+                  schemas: { type: array, items: { $ref: "#/components/schemas/StoredSchema" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/jobs/{job}/schemas/{id}:
+    parameters:
+      - $ref: "#/components/parameters/job"
+      - { name: id, in: path, required: true, description: A schema id of 32 bits., schema: { type: integer } }
+    put:
+      operationId: putSchema
+      summary: Decide a schema id that the job's registry cannot supply
+      description: The decision is permanent. An id that already has another meaning gets 409.
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - { name: instance, in: query, description: Another job with the same name gets 404., schema: { type: string } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                schema: { type: string, description: An Avro schema without references. It excludes `rejection`. }
+                rejection: { type: string, description: 'Rejects the records with this id. It completes "the record has schema id N, which".' }
+      responses:
+        "200":
+          description: The id has this meaning now.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/StoredSchema" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/repair:
     parameters:
       - $ref: "#/components/parameters/job"
@@ -724,6 +773,14 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
   schemas:
+    StoredSchema:
+      type: object
+      required: [id, schema, rejection]
+      properties:
+        id: { type: integer }
+        schema: { type: [string, "null"], description: Null if the records with this id are rejected. }
+        rejection: { type: [string, "null"], description: Why they are rejected. }
+
     Error:
       type: object
       required: [error]
@@ -809,7 +866,7 @@ components:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
                   takeover_blocked, lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
-                  results_stalled]
+                  results_stalled, schema_unavailable]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }

@@ -33,24 +33,6 @@ emits neutral values before it. `ValueHash` already keeps sinks from repeating a
 7. `ExportCursor` holds the count. `CopyWriter` already repeats a copy during which the topology changes.
 A cheaper first step is a rescale into a new job: `CopyReader` could give each child the parent's runs. It needs only steps 1 and 6, but new topics and a pause.
 
-## Avro
-A real registry can be installed from Maven Central:
-`mvn dependency:copy -Dartifact=io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all` (101 MB, a runner jar with `lib/`). It was downloaded, never started.
-Its packaged settings enable OIDC and name localhost:8090 and :8585, so disable those and bind it to loopback first. `org.apache.avro:avro:1.12.2` is listed.
-
-1. One derivation. Live reading, chunks, backfills and replays already call `BatchBuilder.addRecords` on a `RecordBatch`, and open their input by
-   `RepairedPartition.openPartition`. The other evaluators are `EarlierGroups`, `SampleCheck` and `braid run`. Add one method that evaluates record `index` of a batch, and use it in the first two callers.
-   Give `RecordBatch` an immutable map from schema id to parsed schema; `ChunkDecoder.selectSample` and `RepairedPartition.convertBatch` must copy it.
-2. A `Connectors` decorator in core (like `ResultTopicGuard`), with an `ObjectStore` and a `SchemaRegistry` interface, so the simulation runs it. Its reader holds a batch until all its ids
-   are resolved: GET `schemas/ID` under the job's prefix, else the registry (`/schemas/ids/ID`, with references inlined), then `compareAndSwap(name, null, ...)`, and always use the stored copy.
-   Pass on the records before the first unresolved id. An unknown id blocks the partition with a new `InputStall.Cause` and problem (docs/operations.md, openapi.yaml).
-   `backup --to` and `submit --from` must copy the schemas, and they must survive the loss of `jobs/`, so keep them under `backups/` too.
-3. Decode into `Field`/`Value` and reuse `FieldConverter`. `DeterminismTest` allows no Avro library in core, so either extend its list or write the binary reader there and test it against Apache Avro.
-   Timestamps must arrive as `LOGICAL_TIMESTAMP` (no unit detection), decimals as in `LogicalType.Decimal`. Arrays go through `JsonArray`, so transcode them to JSON. Bound depth and zero-width elements.
-4. `format = 'avro'` and `schema_registry_url` in `ConnectorOptions` and `SourcePlan`; the URL may change in an update, like `KafkaAddresses`. Credentials belong to the nodes.
-   `SubmitReply` and `TimeUnitCheck` sample raw values and need the schemas. Workers will contact a URL from a job file, so docs/security.md must say so.
-5. Tests: kill with the registry down, an id that the registry changes, schema evolution, truncated records, a backfill and chunks against live reading.
-
 ## Deduplication
 It goes through a topic: one job writes the first copy of each id, and a second job counts that topic.
 1. SQL: `SELECT DISTINCT ON (id) *` gives a view with one blob (the payload), the last copy's time, a required retention and exactly one sink. No HTTP reads, rankings, added sinks or imports (`ImportedColumns.listColumns`).

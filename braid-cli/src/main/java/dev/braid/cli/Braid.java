@@ -10,6 +10,7 @@ import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.ListCommand;
 import dev.braid.cli.job.RepairCommand;
 import dev.braid.cli.job.RestartCommand;
+import dev.braid.cli.job.SchemasCommand;
 import dev.braid.cli.job.SqlCommand;
 import dev.braid.cli.job.StatusCommand;
 import dev.braid.cli.job.SubmitCommand;
@@ -66,6 +67,7 @@ public final class Braid {
           RestartCommand.class,
           BackupCommand.class,
           RepairCommand.class,
+          SchemasCommand.class,
           CancelCommand.class,
           DrainCommand.class,
           LoadCommand.class,

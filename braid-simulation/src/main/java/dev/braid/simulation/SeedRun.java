@@ -38,6 +38,14 @@ public record SeedRun(
   /** Every seed from this one on checks P3 and P4 under overlapping faults. */
   static final long FIRST_OVERLAP_SEED = 2_000_000_000;
 
+  /**
+   * The input is Avro for this many seeds from {@link #FIRST_AVRO_SEED} on, and for their
+   * negations.
+   */
+  private static final long AVRO_SEED_COUNT = 100_000_000;
+
+  static final long FIRST_AVRO_SEED = FIRST_FAILOVER_SEED - AVRO_SEED_COUNT;
+
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
@@ -69,7 +77,9 @@ public record SeedRun(
             hasWindows,
             seed < 0,
             seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
-            Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3 && seed < FIRST_OVERLAP_SEED,
+            Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3
+                && seed < FIRST_OVERLAP_SEED
+                && !readsAvro(seed),
             seed >= FIRST_OVERLAP_SEED);
       }
     } catch (Violation found) {
@@ -81,6 +91,10 @@ public record SeedRun(
     }
     return new SeedRun(
         seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
+  }
+
+  private static boolean readsAvro(long seed) {
+    return Math.abs(seed) >= FIRST_AVRO_SEED && Math.abs(seed) < FIRST_FAILOVER_SEED;
   }
 
   private static void runFailovers(
@@ -128,6 +142,9 @@ public record SeedRun(
             hasAllAggregates,
             hasWindows);
     Simulation simulation = new Simulation(scenario, context);
+    if (readsAvro(seed)) {
+      simulation.useAvro();
+    }
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;
     if (hasUpgrade) {

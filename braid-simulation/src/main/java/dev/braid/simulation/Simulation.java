@@ -103,6 +103,9 @@ public final class Simulation {
       cluster = first.cluster;
       cluster.getJobs().addJob(jobName, monitor, kafka);
     }
+    if (sharesInput && requireNonNull(first).getPlan().source().readsAvro()) {
+      job.useAvro(cluster.getRegistry());
+    }
     checkers =
         new PromiseCheckers(
             context, producer, job.getPlan().sinks(), cluster::updateMaxWallErrorMillis);
@@ -120,6 +123,12 @@ public final class Simulation {
    */
   Simulation createSuccessor(String name) {
     return new Simulation(scenario, context, name, this, /* sharesInput= */ true);
+  }
+
+  /** Makes the job read Avro. It must be called before the first event and the submission. */
+  void useAvro() {
+    cluster.getRegistry().registerSchemas(getPlan().source().columns(), getBucket());
+    job.useAvro(cluster.getRegistry());
   }
 
   /** Starts all nodes, submits the job, and returns once the first worker knows of it. */

@@ -11,6 +11,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.schema.StoredSchema;
 import dev.braid.core.transfer.CopyIndex;
 import dev.braid.core.transfer.CopyReader;
 import dev.braid.core.transfer.CopyWriter;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -237,6 +239,11 @@ class StartFromCopyTest {
           public JobDescription describeJob() {
             return JobDescription.describeJob(
                 JobSuccession.getState(job).findJob(job.simulation.getTopology().id()));
+          }
+
+          @Override
+          public Map<Integer, StoredSchema> listSchemas() {
+            throw new AssertionError("a job that reads JSON has no schemas");
           }
 
           @Override

@@ -27,6 +27,16 @@ final class ConnectorOptions {
   private static final String TOPIC_DESCRIPTION = "1 to 249 letters, digits, '.', '_' or '-'";
   private static final int MAX_TOPIC_COUNT = 32;
 
+  static final String REGISTRY_URL = "schema_registry_url";
+
+  /** The last is Flink's name for Avro with a schema registry. */
+  private static final List<String> SOURCE_FORMATS = List.of("json", "avro", "avro-confluent");
+
+  private static final Pattern HTTP_URL =
+      Pattern.compile(
+          "https?://([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+])(:[0-9]{1,5})?(/[A-Za-z0-9._~:/-]*)?");
+  private static final int MAX_URL_LENGTH = 200;
+
   private final Map<String, Token> values = new HashMap<>();
   private final Token clause;
   private final JobParameters parameters;
@@ -43,7 +53,7 @@ final class ConnectorOptions {
       readOption(tokens, names);
     } while (tokens.readListSeparator());
     getChoice("connector", List.of("kafka"));
-    getChoice("format", List.of("json"));
+    getChoice("format", extraNames.contains(REGISTRY_URL) ? SOURCE_FORMATS : List.of("json"));
   }
 
   static ConnectorOptions readSourceOptions(TokenCursor tokens, JobParameters parameters)
@@ -53,7 +63,7 @@ final class ConnectorOptions {
             tokens,
             parameters,
             Stream.concat(
-                    Stream.of("strict_types", "start_from", "timestamp_unit"),
+                    Stream.of("strict_types", "start_from", "timestamp_unit", REGISTRY_URL),
                     FlinkOptions.SOURCE_NAMES.stream())
                 .toList());
     FlinkOptions.checkJsonOptions(options);
@@ -70,6 +80,35 @@ final class ConnectorOptions {
 
   String getTopic() throws JobFileException {
     return getKafkaOption("topic", TOPIC, TOPIC_DESCRIPTION);
+  }
+
+  /** Returns {@link SourcePlan#schemaRegistryUrl}. */
+  @Nullable String getSchemaRegistryUrl() throws JobFileException {
+    if (getChoice("format", SOURCE_FORMATS).equals("json")) {
+      if (hasOption(REGISTRY_URL)) {
+        throw new JobFileException(
+            getValueToken(REGISTRY_URL), "option " + REGISTRY_URL + " needs format = 'avro'");
+      }
+      return null;
+    }
+    if (hasUnusedParameter(REGISTRY_URL)) {
+      return getValueToken(REGISTRY_URL).image;
+    }
+    String url = getText(REGISTRY_URL);
+    if (url.contains("@")) {
+      throw new JobFileException(
+          getValueToken(REGISTRY_URL),
+          "option "
+              + REGISTRY_URL
+              + " must not have a user or a password; a registry's credentials belong in the nodes' --kafka-config");
+    }
+    if (url.length() > MAX_URL_LENGTH || !HTTP_URL.matcher(url).matches()) {
+      throw createValueError(
+          REGISTRY_URL,
+          "one URL of the form http[s]://HOST[:PORT][/PATH], with at most %d characters"
+              .formatted(MAX_URL_LENGTH));
+    }
+    return url.replaceAll("/+$", "");
   }
 
   /** Returns a source's {@link SourcePlan#topic}. */

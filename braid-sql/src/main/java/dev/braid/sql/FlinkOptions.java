@@ -14,7 +14,15 @@ final class FlinkOptions {
   private static final String TIME_STANDARD = "json.timestamp-format.standard";
 
   static final Map<String, String> ALIASES =
-      Map.of("properties.bootstrap.servers", "bootstrap_servers", "value.format", "format");
+      Map.of(
+          "properties.bootstrap.servers",
+          "bootstrap_servers",
+          "value.format",
+          "format",
+          "avro-confluent.url",
+          ConnectorOptions.REGISTRY_URL,
+          "value.avro-confluent.url",
+          ConnectorOptions.REGISTRY_URL);
   static final List<String> SOURCE_NAMES =
       List.of(
           STARTUP_MODE, STARTUP_MILLIS, GROUP_ID, IGNORE_ERRORS, FAIL_ON_MISSING, TIME_STANDARD);

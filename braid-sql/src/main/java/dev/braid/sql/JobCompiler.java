@@ -216,7 +216,8 @@ public final class JobCompiler {
             columnList.columns(),
             strictTypes,
             startMillis,
-            timestampUnit);
+            timestampUnit,
+            options.getSchemaRegistryUrl());
     source =
         new DeclaredSource(
             plan, columnList.postgresTypes(), columnList.computedColumns(), List.of());

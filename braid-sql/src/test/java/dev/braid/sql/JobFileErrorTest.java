@@ -172,7 +172,12 @@ class JobFileErrorTest {
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x; x') | up to 32 different names
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x;') | up to 32 different names
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = 'x;y'); CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) FROM s GROUP BY k; CREATE SINK o FROM v WITH (topic = ^'y') | is the job's input
-          CREATE SOURCE s (k VARCHAR) WITH (format = ^'avro') | must be 'json', but is 'avro'
+          CREATE SOURCE s (k VARCHAR) WITH (format = ^'protobuf') | must be 'json' or 'avro' or 'avro-confluent', but is 'protobuf'
+          CREATE SOURCE s (k VARCHAR) ^WITH (bootstrap_servers = 'k', topic = 't', format = 'avro') | option schema_registry_url is missing
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'k', topic = 't', schema_registry_url = ^'http://r') | needs format = 'avro'
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'k', topic = 't', format = 'avro', schema_registry_url = ^'r:8081') | must be one URL of the form
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'k', topic = 't', format = 'avro', schema_registry_url = ^'http://r/?a') | must be one URL of the form
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'k', topic = 't', format = 'avro-confluent', 'avro-confluent.url' = ^'http://a:b@r') | must not have a user or a password
           CREATE SOURCE s (k VARCHAR) WITH (strict_types = ^'yes') | must be 'false' or 'true'
           CREATE SOURCE s (k VARCHAR) WITH (start_from = ^'now') | must be 'earliest', 'latest' or an ISO 8601
           """)

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.Json;
+import dev.braid.core.schema.StoredSchema;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -300,6 +301,26 @@ public final class BraidClient {
   /** Returns the job's SQL, its parameters and its description. */
   public JsonNode getDefinition(String job, @Nullable String instance) {
     return getJson(formatJobPath(job) + "/definition" + formatQuery(Optional.ofNullable(instance)));
+  }
+
+  /** Returns the Avro schemas that the job has stored. */
+  public JsonNode listSchemas(String job, @Nullable String instance) {
+    return transport.sendRequest(
+        ApiRequest.ofGet(
+            formatJobPath(job) + "/schemas" + formatQuery(Optional.ofNullable(instance)),
+            CHANGE_TIMEOUT));
+  }
+
+  /** Stores the meaning of a schema id that has none yet. */
+  public JsonNode putSchema(String job, @Nullable String instance, int id, StoredSchema schema) {
+    String target =
+        formatJobPath(job) + "/schemas/" + id + formatQuery(Optional.ofNullable(instance));
+    String body =
+        Json.MAPPER
+            .createObjectNode()
+            .put(schema.isRejection() ? "rejection" : "schema", schema.text())
+            .toString();
+    return transport.sendRequest(new ApiRequest("PUT", target, body, true, CHANGE_TIMEOUT));
   }
 
   /** Returns how long Kafka keeps the job's input from {@code offsets} on. */

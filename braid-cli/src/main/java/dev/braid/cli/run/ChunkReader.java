@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * Splits a stream into numbered chunks of whole lines. Several threads share one reader. They take
  * turns only for the kernel's copy, into a direct buffer of their own.
  */
-final class ChunkReader {
+final class ChunkReader implements RunInput {
   private static final int BLOCK_BYTES = 256 << 10;
 
   /** One thread's current lines. Each ends in a line feed. */
@@ -53,6 +53,15 @@ final class ChunkReader {
   ChunkReader(InputStream input, LongConsumer onProgress) {
     this.input = Channels.newChannel(input);
     this.onProgress = onProgress;
+  }
+
+  @Override
+  public void evaluateChunks(ChunkEvaluator evaluator, SummaryConsumer summaries)
+      throws IOException {
+    Chunk chunk = new Chunk();
+    while (!Thread.interrupted() && readChunk(chunk)) {
+      summaries.addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
+    }
   }
 
   /**

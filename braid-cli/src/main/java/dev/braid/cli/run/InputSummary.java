@@ -64,17 +64,18 @@ final class InputSummary {
 
   /** The total is the last line, for scripts that read only that one. */
   void printReport(JobPlan plan, PrintWriter errors) {
+    String unit = plan.source().readsAvro() ? "record " : "line ";
     for (Rejection rejection : firstRejections) {
-      errors.println("line " + rejection.lineNumber + ": " + rejection.reason);
+      errors.println(unit + rejection.lineNumber + ": " + rejection.reason);
     }
     if (counts.getUnmatchedCount() > 0) {
       errors.println(
-          "warning: %s of %s records have none of the declared fields of source %s, first in line %s"
+          "warning: %s of %s records have none of the declared fields of source %s, first in %s"
               .formatted(
                   counts.getUnmatchedCount(),
                   recordCount,
                   plan.source().name(),
-                  firstUnmatchedLine));
+                  unit + firstUnmatchedLine));
     }
     if (!counts.isUniform()) {
       for (int view = 0; view < plan.views().size(); view++) {

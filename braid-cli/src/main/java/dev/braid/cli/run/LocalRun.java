@@ -39,7 +39,7 @@ final class LocalRun implements Closeable {
   }
 
   /** Consumes all chunks. The cause of the exception is the first failure of any thread. */
-  void evaluateInput(ChunkReader chunks, int threadCount)
+  void evaluateInput(RunInput chunks, int threadCount)
       throws InterruptedException, ExecutionException {
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
     try {
@@ -91,13 +91,10 @@ final class LocalRun implements Closeable {
     }
   }
 
-  private void evaluateChunks(ChunkReader chunks) throws IOException {
+  private void evaluateChunks(RunInput chunks) throws IOException {
     ChunkEvaluator evaluator = new ChunkEvaluator(plan, totals);
-    ChunkReader.Chunk chunk = new ChunkReader.Chunk();
     try {
-      while (!Thread.interrupted() && chunks.readChunk(chunk)) {
-        addSummary(chunk.index, evaluator.evaluateChunk(chunk.bytes, chunk.length));
-      }
+      chunks.evaluateChunks(evaluator, this::addSummary);
       evaluator.flushRows();
       synchronized (this) {
         evaluator.collectEpochCounts(epochUnits);

@@ -8,8 +8,8 @@ import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.core.plan.JobPlan;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
+import java.io.PushbackInputStream;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
 /** {@code braid run}. */
 @Command(
     name = "run",
-    description = "Runs a job on a JSON Lines file, without Kafka, and prints the final rows.")
+    description =
+        "Runs a job on a JSON Lines or Avro file, without Kafka, and prints the final rows.")
 public final class RunCommand implements Callable<Integer> {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final long HEAP_BYTES_PER_THREAD = 24 << 20;
@@ -41,7 +42,8 @@ public final class RunCommand implements Callable<Integer> {
       names = "--input",
       required = true,
       paramLabel = "FILE",
-      description = "One JSON object on each line, in UTF-8. - is standard input.")
+      description =
+          "One JSON object on each line, in UTF-8, or an Avro container file. - is standard input.")
   private String inputPath;
 
   @Option(
@@ -54,8 +56,39 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     JobPlan plan = jobFile.compileLocalJob(new FunctionDirectory(functionDirectory));
-    try (LocalRun run = new LocalRun(plan, ROW_MEMORY_BYTES)) {
-      evaluateInput(run);
+    try (PushbackInputStream input = openInput()) {
+      runJob(plan, input, output);
+    }
+    if (output.checkError()) {
+      throw new CommandException("cannot write all rows to standard output");
+    }
+    return ExitCode.OK;
+  }
+
+  private PushbackInputStream openInput() {
+    try {
+      return new PushbackInputStream(
+          inputPath.equals("-") ? System.in : new FileInputStream(inputPath),
+          AvroFileReader.MAGIC_LENGTH);
+    } catch (IOException exception) {
+      throw createReadFailure(exception);
+    }
+  }
+
+  /** The file decides the format, so a job that reads Avro can be tried on a few lines of JSON. */
+  private void runJob(JobPlan plan, PushbackInputStream input, PrintWriter output)
+      throws IOException, InterruptedException {
+    RunInput chunks = openChunks(input);
+    boolean isAvro = chunks instanceof AvroFileReader;
+    JobPlan filePlan =
+        new JobPlan(
+            plan.source().withSchemaRegistryUrl(isAvro ? "" : null),
+            plan.views(),
+            plan.sinks(),
+            plan.checkedViews(),
+            plan.rankings());
+    try (LocalRun run = new LocalRun(filePlan, ROW_MEMORY_BYTES)) {
+      evaluateInput(run, chunks);
       Optional<String> refusal = run.findRefusal();
       if (refusal.isPresent()) {
         throw new CommandException("in the input " + inputPath + ", " + refusal.get());
@@ -65,26 +98,37 @@ public final class RunCommand implements Callable<Integer> {
         throw new CommandException(
             "every record of the input "
                 + inputPath
-                + " was rejected; each line must hold one JSON object that fits the source, and end in LF or CRLF");
+                + " was rejected; "
+                + (isAvro
+                    ? "its Avro schema must fit the source"
+                    : "each line must hold one JSON object that fits the source, and end in LF or CRLF"));
       }
     } catch (PermanentFailureException failure) {
       throw new CommandException(String.valueOf(failure.getMessage()), failure);
     }
-    if (output.checkError()) {
-      throw new CommandException("cannot write all rows to standard output");
-    }
-    return ExitCode.OK;
   }
 
-  private void evaluateInput(LocalRun run) throws InterruptedException {
+  private RunInput openChunks(PushbackInputStream input) {
+    try {
+      return AvroFileReader.startsWithMagic(input)
+          ? new AvroFileReader(input, createProgressListener())
+          : new ChunkReader(input, createProgressListener());
+    } catch (IOException exception) {
+      throw createReadFailure(exception);
+    }
+  }
+
+  private static CommandException createReadFailure(IOException exception) {
+    return new CommandException("cannot read the input " + exception.getMessage(), exception);
+  }
+
+  private void evaluateInput(LocalRun run, RunInput chunks) throws InterruptedException {
     int threadCount =
         (int)
             Math.min(
                 1 + HEAP_BYTES / HEAP_BYTES_PER_THREAD, Runtime.getRuntime().availableProcessors());
-    try (InputStream input = inputPath.equals("-") ? System.in : new FileInputStream(inputPath)) {
-      run.evaluateInput(new ChunkReader(input, createProgressListener()), threadCount);
-    } catch (IOException exception) {
-      throw new CommandException("cannot read the input " + exception.getMessage(), exception);
+    try {
+      run.evaluateInput(chunks, threadCount);
     } catch (ExecutionException exception) {
       Throwable cause = exception.getCause();
       String reason =

@@ -111,6 +111,10 @@ public final class CopyLocation implements CopyStore, AutoCloseable {
   public void uploadCopy(
       CopyIndex index, JobObjects objects, Progress progress, Consumer<String> onDamage) {
     JobTopology job = objects.getTopology();
+    // The job starts once it has all bases, so the schemas come first.
+    if (Objects.requireNonNull(job.origin()).inheritsSchemas()) {
+      index.schemasById().forEach(objects::putSchema);
+    }
     CopyReader reader = new CopyReader(this, index, job);
     List<TaskId> tasks =
         job.listTasks().stream().filter(task -> task.kind() != TaskKind.SINK).toList();

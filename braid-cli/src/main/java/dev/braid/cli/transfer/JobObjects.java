@@ -1,5 +1,6 @@
 package dev.braid.cli.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
@@ -7,13 +8,16 @@ import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.schema.StoredSchema;
 import dev.braid.core.transfer.CopyWriter;
 import dev.braid.core.transfer.JobDescription;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.format.ObjectName;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,25 @@ public record JobObjects(BraidClient client, JobDescription description)
     JobTopology job = getTopology();
     return retryRequest(
         () -> client.getBackupObject(job.name(), job.uniqueName(), job.getTaskName(task), object));
+  }
+
+  @Override
+  public Map<Integer, StoredSchema> listSchemas() {
+    JobTopology job = getTopology();
+    Map<Integer, StoredSchema> schemas = new TreeMap<>();
+    for (JsonNode entry :
+        retryRequest(() -> client.listSchemas(job.name(), job.uniqueName())).path("schemas")) {
+      boolean isRejection = entry.hasNonNull("rejection");
+      schemas.put(
+          entry.path("id").asInt(),
+          new StoredSchema(isRejection, entry.path(isRejection ? "rejection" : "schema").asText()));
+    }
+    return schemas;
+  }
+
+  void putSchema(int id, StoredSchema schema) {
+    JobTopology job = getTopology();
+    var unused = retryRequest(() -> client.putSchema(job.name(), job.uniqueName(), id, schema));
   }
 
   void putObject(TaskId task, ObjectName name, byte[] content) {

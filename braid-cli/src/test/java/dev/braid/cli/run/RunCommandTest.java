@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.Braid;
 import dev.braid.core.record.RecordLimits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -11,11 +12,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RunCommandTest {
   private static final String JOB =
@@ -186,6 +197,60 @@ class RunCommandTest {
 
     assertThat(output.toString().lines()).containsExactly(formatRow("1", 300_000, 300_000));
     assertThat(errors.toString().lines()).containsExactly("rejected 0 of 300000 records");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2"})
+  void avroFileOfManyBlocksGivesTheRowsOfTheSameRecordsInJson(String codec) throws IOException {
+    StringBuilder json = new StringBuilder();
+    assertThat(runAvroJob(createAvroFile(codec, json))).isZero();
+    String avroOutput = output.toString();
+    assertThat(errors.toString().lines())
+        .containsExactly(
+            "record 778: column k is NOT NULL, but its field is null",
+            "rejected 1 of 3000 records");
+
+    output.getBuffer().setLength(0);
+    assertThat(runJob(json.toString())).isZero();
+    assertThat(avroOutput).isEqualTo(output.toString()).hasLineCount(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16, 17, 100})
+  void truncatedAvroFileIsAnError(int missingByteCount) throws IOException {
+    byte[] file = createAvroFile("null", new StringBuilder());
+
+    assertThat(runAvroJob(Arrays.copyOf(file, file.length - missingByteCount))).isNotZero();
+    assertThat(errors.toString()).contains("is damaged: it ends early");
+    assertThat(output.toString()).isEmpty();
+  }
+
+  /** Appends the same records to {@code json}. */
+  private static byte[] createAvroFile(String codec, StringBuilder json) throws IOException {
+    Schema schema =
+        SchemaBuilder.record("r").fields().optionalString("k").requiredLong("n").endRecord();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.setCodec(CodecFactory.fromString(codec)).setSyncInterval(1000).create(schema, file);
+      for (long index = 0; index < 3000; index++) {
+        GenericRecord record =
+            new GenericRecordBuilder(schema)
+                .set("k", index == 777 ? null : "k" + index % 7)
+                .set("n", index)
+                .build();
+        writer.append(record);
+        json.append(record).append('\n');
+      }
+    }
+    return file.toByteArray();
+  }
+
+  private int runAvroJob(byte[] file) throws IOException {
+    String job =
+        JOB.replace("WITH (", "WITH (format = 'avro', schema_registry_url = '${registry}', ");
+    return runCommand(
+        Files.writeString(directory.resolve("job.sql"), job).toString(),
+        Files.write(directory.resolve("input.avro"), file).toString());
   }
 
   private static String formatRow(String key, long sum, long version) {

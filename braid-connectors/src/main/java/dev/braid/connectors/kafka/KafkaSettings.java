@@ -1,5 +1,7 @@
 package dev.braid.connectors.kafka;
 
+import dev.braid.connectors.registry.RegistryClient;
+import dev.braid.connectors.registry.RegistryCredentials;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
@@ -19,6 +22,7 @@ import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The security settings for one Kafka cluster, under Kafka's own names. Only a node's operator
@@ -27,7 +31,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  */
 public final class KafkaSettings {
   /** For the brokers that no settings list. */
-  static final KafkaSettings PLAINTEXT = new KafkaSettings(Set.of(), Map.of());
+  static final KafkaSettings PLAINTEXT = new KafkaSettings(Set.of(), Map.of(), null);
 
   private static final Pattern SECURITY_KEY =
       Pattern.compile("(ssl|sasl|security)\\..+|client\\.id");
@@ -38,8 +42,13 @@ public final class KafkaSettings {
 
   private final Set<String> bootstrapServers;
   private final Map<String, String> properties;
+  private final @Nullable RegistryCredentials registryCredentials;
 
-  private KafkaSettings(Set<String> bootstrapServers, Map<String, String> properties) {
+  private KafkaSettings(
+      Set<String> bootstrapServers,
+      Map<String, String> properties,
+      @Nullable RegistryCredentials registryCredentials) {
+    this.registryCredentials = registryCredentials;
     this.bootstrapServers = bootstrapServers;
     this.properties = Map.copyOf(properties);
   }
@@ -57,10 +66,11 @@ public final class KafkaSettings {
       throw new IllegalArgumentException(
           origin + " needs bootstrap.servers, the brokers that may receive its credentials");
     }
+    RegistryCredentials credentials = RegistryCredentials.extractCredentials(properties, origin);
     for (String key : properties.keySet()) {
       if (!isSecurityKey(key)) {
         throw new IllegalArgumentException(
-            "%s has %s, but may hold only bootstrap.servers, client.id, config.providers and Kafka's security.*, ssl.* and sasl.* settings"
+            "%s has %s, but may hold only bootstrap.servers, client.id, config.providers and Kafka's security.*, ssl.* and sasl.* settings, or a registry's schema.registry.url and basic.auth.user.info"
                 .formatted(
                     origin,
                     PRINTABLE_KEY.matcher(key).matches()
@@ -69,7 +79,7 @@ public final class KafkaSettings {
       }
     }
     checkProperties(properties, origin);
-    return new KafkaSettings(splitServers(servers), properties);
+    return new KafkaSettings(splitServers(servers), properties, credentials);
   }
 
   /** Returns the first of {@code candidates} that lists all of a job's {@code bootstrapServers}. */
@@ -79,6 +89,12 @@ public final class KafkaSettings {
         .filter(settings -> settings.bootstrapServers.containsAll(servers))
         .findFirst()
         .orElse(PLAINTEXT);
+  }
+
+  /** Returns a client with the registry credentials that any of {@code settings} has. */
+  public static RegistryClient createRegistryClient(List<KafkaSettings> settings) {
+    return new RegistryClient(
+        settings.stream().flatMap(each -> Stream.ofNullable(each.registryCredentials)).toList());
   }
 
   Map<String, String> getProperties() {

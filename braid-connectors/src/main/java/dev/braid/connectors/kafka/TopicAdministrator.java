@@ -5,6 +5,7 @@ import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.topic.BrokerSupport;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.connectors.kafka.topic.TopicSettings;
+import dev.braid.connectors.registry.RegistryClient;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -177,6 +178,11 @@ public final class TopicAdministrator {
   /** Passes the values of some of the input topic's newest records to {@code onValue}. */
   public void sampleInputTopic(SourcePlan source, InputTopic input, Consumer<byte[]> onValue) {
     TopicSampler.readSample(clientSettings, source, input, onValue);
+  }
+
+  /** Returns a client with the registry credentials in this administrator's settings. */
+  public RegistryClient createRegistryClient() {
+    return KafkaSettings.createRegistryClient(clientSettings);
   }
 
   /** Returns the present bounds of the input topics, together with {@code newResultTopicIds}. */

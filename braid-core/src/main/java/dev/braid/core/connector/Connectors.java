@@ -26,4 +26,12 @@ public interface Connectors {
       JobTopology job, int viewGroup, Callback<Map<Integer, Long>> callback) {
     callback.handleSuccess(Map.of());
   }
+
+  /**
+   * Stores the Avro schemas of the job from which {@code job} starts as its own, and yields their
+   * number. Every failure may be retried, and {@code callback} may run during the call.
+   */
+  default void copyOriginalSchemas(JobTopology job, Callback<Integer> callback) {
+    callback.handleFailure(new UnsupportedOperationException("these connectors read no Avro"));
+  }
 }

@@ -16,6 +16,8 @@ public record InputStall(Cause cause, long durationNanos, String message) {
     REFUSED,
 
     /** The client exceeds a quota. */
-    THROTTLED
+    THROTTLED,
+    /** The next record's Avro schema is neither in the store nor available from the registry. */
+    SCHEMA_UNAVAILABLE
   }
 }

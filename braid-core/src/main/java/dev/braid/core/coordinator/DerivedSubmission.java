@@ -243,7 +243,9 @@ public record DerivedSubmission(
   }
 
   private static SourcePlan adoptTopic(SourcePlan stored, SourcePlan submitted) {
-    return stored.withTopic(submitted.bootstrapServers(), submitted.topic());
+    return stored
+        .withTopic(submitted.bootstrapServers(), submitted.topic())
+        .withAddressesOf(submitted);
   }
 
   private static OperationException createConflict(String message) {

@@ -7,9 +7,13 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** A job's {@code bootstrap_servers}. They may change, because a topic is identified by its id. */
+/**
+ * A job's {@code bootstrap_servers} and {@code schema_registry_url}. They may change, because a
+ * topic is identified by its id, and the job stores its schemas.
+ */
 public final class KafkaAddresses {
   private KafkaAddresses() {}
 
@@ -18,7 +22,6 @@ public final class KafkaAddresses {
    * plan}.
    */
   public static JobTopology adoptAddresses(JobTopology job, JobPlan plan) {
-    String inputServers = plan.source().bootstrapServers();
     Map<String, String> serversBySink =
         plan.sinks().stream().collect(Collectors.toMap(SinkPlan::name, SinkPlan::bootstrapServers));
     List<SinkPlan> sinks =
@@ -30,11 +33,10 @@ public final class KafkaAddresses {
             .toList();
     List<ViewGroup> groups =
         job.addedGroups().stream()
-            .map(group -> group.withSource(group.source().withBootstrapServers(inputServers)))
+            .map(group -> group.withSource(group.source().withAddressesOf(plan.source())))
             .toList();
     return job.withStages(
-        new JobPlan(
-                job.plan().source().withBootstrapServers(inputServers), job.plan().views(), sinks)
+        new JobPlan(job.plan().source().withAddressesOf(plan.source()), job.plan().views(), sinks)
             .withRankings(job.plan().rankings()),
         job.input().startOffsets(),
         job.results(),
@@ -43,6 +45,8 @@ public final class KafkaAddresses {
 
   static boolean haveSameAddresses(JobTopology first, JobTopology second) {
     return ExternalService.listKafkaClusters(first.plan())
-        .equals(ExternalService.listKafkaClusters(second.plan()));
+            .equals(ExternalService.listKafkaClusters(second.plan()))
+        && Objects.equals(
+            first.plan().source().schemaRegistryUrl(), second.plan().source().schemaRegistryUrl());
   }
 }

@@ -113,6 +113,11 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
       throw createRefusal(
           job, "its source must stay '%s', on topic '%s'".formatted(stored.name(), stored.topic()));
     }
+    if (source.readsAvro() != stored.readsAvro()) {
+      throw createRefusal(
+          job,
+          "its source's format must stay '%s'".formatted(stored.readsAvro() ? "avro" : "json"));
+    }
     for (int index = 0; index < stored.columns().size(); index++) {
       SourceColumn column = stored.columns().get(index);
       if (index >= source.columns().size() || !source.columns().get(index).equals(column)) {

@@ -1,6 +1,7 @@
 package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.connector.Connectors;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -20,17 +21,31 @@ final class BaseCopyRunner {
   private final Runnable requestStep;
   private @Nullable TaskStateCopy copy;
 
-  BaseCopyRunner(TaskStoreOpener stores, JobTopology job, TaskId task, Runnable requestStep) {
+  /** Null unless this task copies the job's schemas. The job starts only after its base copy. */
+  private final @Nullable SchemaCopy schemaCopy;
+
+  BaseCopyRunner(
+      TaskStoreOpener stores,
+      Connectors connectors,
+      JobTopology job,
+      TaskId task,
+      Runnable requestStep) {
     this.stores = stores;
     this.job = job;
     this.task = task;
     this.requestStep = requestStep;
+    this.schemaCopy =
+        SchemaCopy.isNeeded(job, task) ? new SchemaCopy(connectors, job, requestStep) : null;
   }
 
   /** Returns the time of the next call. */
   long step(long nowNanos) {
     if (task.kind() == TaskKind.SINK) {
       return Clock.NEVER;
+    }
+    long retryNanos = schemaCopy == null ? Clock.NEVER : schemaCopy.step(nowNanos);
+    if (schemaCopy != null && !schemaCopy.isComplete()) {
+      return retryNanos;
     }
     if (copy == null) {
       copy = openCopy();

@@ -27,6 +27,7 @@ import dev.braid.state.UnreadableSegmentException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,7 @@ final class TaskRunner {
         placement.getTopology().awaitsStart()
             ? new BaseCopyRunner(
                 environment.stores(),
+                environment.connectors(),
                 placement.getTopology(),
                 assignment.task(),
                 () -> deadlineNanos = 0)
@@ -148,6 +150,9 @@ final class TaskRunner {
     }
     if (!getKafkaAddress(newPlacement).equals(getKafkaAddress(placement))) {
       restart(0, "its bootstrap_servers have changed");
+    } else if (isSource()
+        && !Objects.equals(getRegistryUrl(newPlacement), getRegistryUrl(placement))) {
+      restart(0, "its schema_registry_url has changed");
     }
     if (hasOtherOutput(newPlacement.getTopology())) {
       restart(0, "its commit_interval_ms or its view's columns have changed");
@@ -588,6 +593,10 @@ final class TaskRunner {
     return placement.getTopology().name()
         + "/"
         + placement.getTopology().getTaskName(assignment.task());
+  }
+
+  private static @Nullable String getRegistryUrl(JobPlacement job) {
+    return job.getTopology().plan().source().schemaRegistryUrl();
   }
 
   /** Returns the empty string for a task that does not use Kafka. */

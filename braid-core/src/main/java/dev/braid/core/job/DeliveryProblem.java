@@ -44,7 +44,9 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     /** A sink task does not confirm an owner's rows. */
     SINK_STALLED,
     /** A task gets neither events nor a later {@code complete_through} from one of its senders. */
-    RESULTS_STALLED;
+    RESULTS_STALLED,
+    /** A source cannot get the Avro schema of its next record. */
+    SCHEMA_UNAVAILABLE;
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {

@@ -113,6 +113,15 @@ public record JobOrigin(
     return !resumeOffsets.isEmpty() && resumeOffsets.get(sourceIndex) >= 0;
   }
 
+  /**
+   * Returns whether the job takes over the original's Avro schemas. A job that reads only other
+   * topics replays none of the original's records, and their registry may assign the ids otherwise.
+   */
+  public boolean inheritsSchemas() {
+    return kind != Kind.IMPORT
+        && (resumeOffsets.isEmpty() || resumeOffsets.stream().anyMatch(offset -> offset < 0));
+  }
+
   /** Returns the origin of a job whose {@code importedViews} start with imported rows. */
   public static JobOrigin ofImport(List<Integer> importedViews) {
     return new JobOrigin(

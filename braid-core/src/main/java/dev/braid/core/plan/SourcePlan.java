@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param startMillis reading starts at each partition's first record with at least this Kafka
  *     timestamp, or at {@link #EARLIEST} or {@link #LATEST}
  * @param timestampUnit the unit of epoch numbers, or null if it is detected for each number
+ * @param schemaRegistryUrl has no final slash. It is null for JSON, and otherwise the format is
+ *     Avro.
  */
 public record SourcePlan(
     String name,
@@ -21,7 +23,8 @@ public record SourcePlan(
     List<SourceColumn> columns,
     boolean strictTypes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long startMillis,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimestampUnit timestampUnit) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TimestampUnit timestampUnit,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaRegistryUrl) {
   public static final String TOPIC_SEPARATOR = ";";
   public static final long EARLIEST = 0;
   public static final long LATEST = Long.MAX_VALUE;
@@ -31,6 +34,18 @@ public record SourcePlan(
 
   public SourcePlan {
     columns = List.copyOf(columns);
+  }
+
+  /** Creates a source that reads JSON. */
+  public SourcePlan(
+      String name,
+      String bootstrapServers,
+      String topic,
+      List<SourceColumn> columns,
+      boolean strictTypes,
+      long startMillis,
+      @Nullable TimestampUnit timestampUnit) {
+    this(name, bootstrapServers, topic, columns, strictTypes, startMillis, timestampUnit, null);
   }
 
   /** Creates a source that detects the unit of each epoch number. */
@@ -70,17 +85,48 @@ public record SourcePlan(
         + "'";
   }
 
+  public boolean readsAvro() {
+    return schemaRegistryUrl != null;
+  }
+
+  public SourcePlan withSchemaRegistryUrl(@Nullable String url) {
+    return new SourcePlan(
+        name, bootstrapServers, topic, columns, strictTypes, startMillis, timestampUnit, url);
+  }
+
+  /** Takes the addresses of Kafka and of the schema registry, but never another format. */
+  public SourcePlan withAddressesOf(SourcePlan other) {
+    SourcePlan moved = withBootstrapServers(other.bootstrapServers);
+    return readsAvro() && other.readsAvro()
+        ? moved.withSchemaRegistryUrl(other.schemaRegistryUrl)
+        : moved;
+  }
+
   public SourcePlan withBootstrapServers(String servers) {
     return withTopic(servers, topic);
   }
 
   public SourcePlan withTopic(String servers, String newTopic) {
     return new SourcePlan(
-        name, servers, newTopic, columns, strictTypes, startMillis, timestampUnit);
+        name,
+        servers,
+        newTopic,
+        columns,
+        strictTypes,
+        startMillis,
+        timestampUnit,
+        schemaRegistryUrl);
   }
 
   public SourcePlan withStartMillis(long millis) {
     return new SourcePlan(
-        name, bootstrapServers, topic, columns, strictTypes, millis, timestampUnit);
+        name,
+        bootstrapServers,
+        topic,
+        columns,
+        strictTypes,
+        millis,
+        timestampUnit,
+        schemaRegistryUrl);
   }
 }

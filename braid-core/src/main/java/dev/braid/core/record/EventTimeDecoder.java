@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.WindowPlan;
@@ -15,6 +16,11 @@ public final class EventTimeDecoder {
     decoder = new RecordDecoder(plan, rules);
     program = new ExpressionProgram(decoder);
     time = program.addStoredValue(window.time()).value;
+  }
+
+  /** See {@link RecordEvaluator#setSchemas}. */
+  public void setSchemas(WriterSchemas schemas) {
+    decoder.setSchemas(schemas);
   }
 
   /** Returns the record's time, or {@link Horizon#NO_TIME} if it has no valid one. */

@@ -36,6 +36,9 @@ final class FieldConverter {
     if (actual == JsonType.INTEGER && expected == ColumnType.BIGINT) {
       return convertInteger(field);
     }
+    if (actual == JsonType.CONVERTED_NUMBER) {
+      return null;
+    }
     if (actual == JsonType.MISSING || actual == JsonType.NULL) {
       field.value.isNull = true;
       return field.column.nullable()
@@ -43,7 +46,10 @@ final class FieldConverter {
           : describeFailure(field, "is NOT NULL, but its field is " + actual.getDescription());
     }
     JsonArray array = field.value.array;
-    if (array != null && (actual == JsonType.ARRAY || actual == JsonType.CONNECT_ARRAY)) {
+    if (array != null
+        && (actual == JsonType.ARRAY
+            || actual == JsonType.CONNECT_ARRAY
+            || actual == JsonType.AVRO_ARRAY)) {
       return array.indexElements();
     }
     if (array != null || !isConvertible(actual, expected)) {

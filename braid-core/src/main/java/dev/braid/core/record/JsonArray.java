@@ -1,7 +1,9 @@
 package dev.braid.core.record;
 
+import dev.braid.core.avro.AvroType;
 import dev.braid.core.plan.SourceColumn;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class JsonArray {
 
   /** The JSON of the elements' schema. It applies only to a {@link JsonType#CONNECT_ARRAY}. */
   private byte @Nullable [] elementSchema;
+
+  /** The type of the elements. It applies only to a {@link JsonType#AVRO_ARRAY}. */
+  private @Nullable AvroType avroElementType;
 
   JsonArray(Field field, boolean strictTypes, Supplier<RecordDecoder> decoderFactory) {
     this.field = field;
@@ -41,18 +46,29 @@ final class JsonArray {
     }
   }
 
+  /** Starts an Avro array, whose scanner calls {@link #addElement}. */
+  void startAvroElements(AvroType elementType) {
+    avroElementType = elementType;
+    bounds.clear();
+  }
+
+  /** Keeps at most one element beyond the limit on an array's length. */
+  void addElement(int start, int end) {
+    if (!exceedsLimit()) {
+      bounds.add(start);
+      bounds.add(end);
+    }
+  }
+
   /** Locates the elements. Returns null, or the reason why the column does not accept the array. */
   @Nullable String indexElements() {
     Value value = field.value;
-    bounds.clear();
-    JsonCursor elements = new JsonCursor(value.bytes, value.offset, value.getEnd(), strings);
-    while (elements.moveToNext()) {
-      if (bounds.size() == 2 * RecordLimits.MAX_ARRAY_LENGTH) {
-        return "column %s exceeds the limit of %s elements"
-            .formatted(field.column.name(), RecordLimits.MAX_ARRAY_LENGTH);
-      }
-      bounds.add(elements.getValueStart());
-      bounds.add(elements.getValueEnd());
+    if (field.getJsonType() != JsonType.AVRO_ARRAY) {
+      locateJsonElements(value);
+    }
+    if (exceedsLimit()) {
+      return "column %s exceeds the limit of %s elements"
+          .formatted(field.column.name(), RecordLimits.MAX_ARRAY_LENGTH);
     }
     value.setNumber(bounds.size() / 2);
     for (long subscript = 1; validator != null && subscript <= value.number; subscript++) {
@@ -72,6 +88,15 @@ final class JsonArray {
       return null;
     }
     int index = 2 * (int) (subscript - 1);
+    if (field.getJsonType() == JsonType.AVRO_ARRAY) {
+      return decoder
+          .getColumns()
+          .decodeAvroElement(
+              value.bytes,
+              bounds.getInt(index),
+              bounds.getInt(index + 1),
+              Objects.requireNonNull(avroElementType));
+    }
     return decoder.decodeElement(
         value.bytes,
         bounds.getInt(index),
@@ -83,6 +108,18 @@ final class JsonArray {
     if (validator != null) {
       validator.getColumns().clearValues();
     }
+  }
+
+  private void locateJsonElements(Value value) {
+    bounds.clear();
+    JsonCursor elements = new JsonCursor(value.bytes, value.offset, value.getEnd(), strings);
+    while (!exceedsLimit() && elements.moveToNext()) {
+      addElement(elements.getValueStart(), elements.getValueEnd());
+    }
+  }
+
+  private boolean exceedsLimit() {
+    return bounds.size() > 2 * RecordLimits.MAX_ARRAY_LENGTH;
   }
 
   private static boolean hasRequiredColumn(SourceColumn array) {

@@ -138,6 +138,21 @@ final class JsonStrings {
     return unit;
   }
 
+  static boolean isValidUtf8(byte[] bytes, int start, int end) {
+    int position = start;
+    while (position < end
+        && (ByteWords.readPrefix(bytes, position, end - position) & HIGH_BITS) == 0) {
+      position += Long.BYTES;
+    }
+    for (int length; position < end; position += length) {
+      length = bytes[position] >= 0 ? 1 : measureUtf8(bytes, position, end);
+      if (length == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns the length of a well-formed UTF-8 sequence of two to four bytes, or else 0. */
   private static int measureUtf8(byte[] bytes, int start, int end) {
     int lead = bytes[start] & 0xFF;

@@ -1,5 +1,7 @@
 package dev.braid.core.record;
 
+import dev.braid.core.avro.AvroType;
+import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
@@ -8,11 +10,12 @@ import dev.braid.core.plan.SourcePlan;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes JSON records, or the elements of an array, into one reusable {@link Value} for each
- * column.
+ * Decodes JSON or Avro records, or the elements of an array, into one reusable {@link Value} for
+ * each column.
  */
 final class RecordDecoder {
   private final InputRules rules;
@@ -24,8 +27,13 @@ final class RecordDecoder {
   private final JsonScanner scanner;
   private final FieldConverter converter;
 
-  /** Null under {@link InputRules#V1}, which reads an envelope like any other object. */
+  /**
+   * Null for Avro, and under {@link InputRules#V1}, which reads an envelope like any other object.
+   */
   private final @Nullable ConnectEnvelope envelope;
+
+  /** Null for a source that reads JSON. */
+  private final @Nullable AvroScanner avroScanner;
 
   /** The fields that have to be validated and converted. */
   private Field[] neededFields;
@@ -66,7 +74,17 @@ final class RecordDecoder {
     converter =
         new FieldConverter(
             source, rules, rules.isAtLeast(InputRules.V3) || plan.prefersCompactDates());
-    envelope = rules == InputRules.V1 ? null : new ConnectEnvelope(scanner, topLevelFields);
+    avroScanner = source.readsAvro() ? new AvroScanner(topLevelFields) : null;
+    envelope =
+        rules == InputRules.V1 || source.readsAvro()
+            ? null
+            : new ConnectEnvelope(scanner, topLevelFields);
+  }
+
+  void setSchemas(WriterSchemas schemas) {
+    if (avroScanner != null) {
+      avroScanner.setSchemas(schemas);
+    }
   }
 
   InputRules getRules() {
@@ -131,6 +149,15 @@ final class RecordDecoder {
     return convertScannedFields();
   }
 
+  /** Like {@link #decodeElement}, for a valid Avro value of {@code type}. */
+  @Nullable String decodeAvroElement(byte[] bytes, int start, int end, AvroType type) {
+    if (hasInvalidValue) {
+      clearFailures();
+    }
+    Objects.requireNonNull(avroScanner).scanElement(bytes, start, end, type, getElementField());
+    return convertScannedFields();
+  }
+
   void setAllNull() {
     clearFailures();
     for (Field field : fields) {
@@ -152,6 +179,9 @@ final class RecordDecoder {
       }
     }
     scanner.releaseBuffer();
+    if (avroScanner != null) {
+      avroScanner.releaseBuffer();
+    }
   }
 
   private @Nullable String convertScannedFields() {
@@ -195,7 +225,9 @@ final class RecordDecoder {
     }
     int end = offset + length;
     if (envelope == null) {
-      return scanner.scanRecord(bytes, offset, offset, end);
+      return avroScanner != null
+          ? avroScanner.scanRecord(bytes, offset, end)
+          : scanner.scanRecord(bytes, offset, offset, end);
     }
     int start = offset + RegistryPrefix.measurePrefix(bytes, offset, end);
     String reason = envelope.scanRecord(bytes, offset, start, end);

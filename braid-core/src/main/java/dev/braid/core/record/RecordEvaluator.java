@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
@@ -11,8 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a JSON record into the deltas of each view. The result depends only on the plan, the rules
- * and the record's bytes (R1). An instance is not thread-safe.
+ * Turns a record into the deltas of each view. The result depends only on the plan, the rules and
+ * the record's bytes and schema (R1). An instance is not thread-safe.
  */
 public final class RecordEvaluator {
   private final RecordDecoder decoder;
@@ -58,6 +59,11 @@ public final class RecordEvaluator {
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
     unnestedViews = new UnnestedViews(plans, program);
     hasUnnest = !unnestedViews.isEmpty();
+  }
+
+  /** Supplies the schemas of all following Avro records. */
+  public void setSchemas(WriterSchemas schemas) {
+    decoder.setSchemas(schemas);
   }
 
   /**

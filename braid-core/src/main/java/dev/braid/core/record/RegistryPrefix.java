@@ -1,5 +1,7 @@
 package dev.braid.core.record;
 
+import dev.braid.base.bytes.ByteWords;
+
 /** The bytes that a schema registry's serializer puts before a value: zero, and a 32-bit id. */
 public final class RegistryPrefix {
   public static final byte MAGIC_BYTE = 0;
@@ -12,7 +14,17 @@ public final class RegistryPrefix {
     return bytes[start] == MAGIC_BYTE && end - start > LENGTH ? LENGTH : 0;
   }
 
+  /** Returns whether a value of {@code length} bytes starts with the prefix, and may end there. */
+  public static boolean hasSchemaId(byte[] bytes, int start, int length) {
+    return length >= LENGTH && bytes[start] == MAGIC_BYTE;
+  }
+
+  public static int readSchemaId(byte[] bytes, int start) {
+    return Integer.reverseBytes((int) ByteWords.readWord(bytes, start + 1));
+  }
+
   static String describeFailure(String scanFailure) {
-    return scanFailure + ", after a schema registry prefix; Avro and Protobuf are not supported";
+    return scanFailure
+        + ", after a schema registry prefix; Avro needs format = 'avro', and Protobuf is not supported";
   }
 }

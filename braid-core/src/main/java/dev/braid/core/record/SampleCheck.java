@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.InputRules;
@@ -61,6 +62,12 @@ public final class SampleCheck {
                         new JobPlan(plan.source(), List.of(view), List.of()),
                         "view " + view.name()))
             .toList();
+  }
+
+  /** See {@link RecordEvaluator#setSchemas}. */
+  public void setSchemas(WriterSchemas schemas) {
+    sourceProbe.evaluator.setSchemas(schemas);
+    viewProbes.forEach(probe -> probe.evaluator.setSchemas(schemas));
   }
 
   public void addRecord(byte[] value) {

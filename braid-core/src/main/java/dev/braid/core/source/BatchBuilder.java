@@ -197,6 +197,7 @@ final class BatchBuilder implements DeltaConsumer {
     stopOffset = isInGap ? Math.min(stopOffset, gaps.skipUncounted(position)) : stopOffset;
     limitSamples(block, blockRules);
     int endIndex = records.findIndex(stopOffset);
+    evaluator.setSchemas(records.schemas());
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
     evaluator.releaseRecords();
     for (int view = 0; view < groups.length; view++) {

@@ -105,6 +105,7 @@ public final class ChunkDecoder {
         Arrays.stream(indexes).mapToLong(index -> batch.timestamps()[index]).toArray(),
         Arrays.stream(indexes).mapToObj(index -> batch.valueArrays()[index]).toArray(byte[][]::new),
         Arrays.stream(indexes).map(index -> batch.valueStarts()[index]).toArray(),
-        Arrays.stream(indexes).map(index -> batch.valueLengths()[index]).toArray());
+        Arrays.stream(indexes).map(index -> batch.valueLengths()[index]).toArray(),
+        batch.schemas());
   }
 }

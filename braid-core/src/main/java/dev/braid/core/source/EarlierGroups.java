@@ -70,6 +70,7 @@ final class EarlierGroups {
         RecordEvaluator evaluator =
             evaluators.computeIfAbsent(
                 recordRules, version -> new RecordEvaluator(topology.plan(), version));
+        evaluator.setSchemas(records.schemas());
         String reason =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],

@@ -106,6 +106,7 @@ final class InputHealth {
           case UNREACHABLE -> Cause.KAFKA_UNREACHABLE;
           case REFUSED -> Cause.KAFKA_REFUSED;
           case THROTTLED -> Cause.KAFKA_THROTTLED;
+          case SCHEMA_UNAVAILABLE -> Cause.SCHEMA_UNAVAILABLE;
         };
     return createProblem(cause, stall.durationNanos(), stall.message());
   }

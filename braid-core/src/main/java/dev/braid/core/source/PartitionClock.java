@@ -63,6 +63,7 @@ final class PartitionClock {
       lastOffset = Math.max(lastOffset, records.offsets()[index]);
       EventTimeDecoder decoder =
           Objects.requireNonNull(decoders.get(rules.getRules(records.offsets()[index])));
+      decoder.setSchemas(records.schemas());
       long millis =
           decoder.decodeTime(
               records.valueArrays()[index],

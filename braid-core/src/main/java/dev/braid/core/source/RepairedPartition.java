@@ -156,7 +156,8 @@ public final class RepairedPartition implements InputPartition {
           batch.timestamps(),
           batch.valueArrays(),
           batch.valueStarts(),
-          batch.valueLengths());
+          batch.valueLengths(),
+          batch.schemas());
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.schema.StoredSchema;
 import dev.braid.state.CheckpointId;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,11 +19,15 @@ import java.util.TreeMap;
  * description      string, see {@link JobDescription}
  * copiedMillis     varint
  * checkpoints      varint count; for each, the task's name and varints of epoch and sequence
+ * schemas          only if there are any: varint count; for each, a signed varint id and {@link StoredSchema}
  * end - 8          XXH3 of all preceding bytes (8)
  * </pre>
  */
 public record CopyIndex(
-    JobDescription description, long copiedMillis, Map<String, CheckpointId> checkpointsByTask) {
+    JobDescription description,
+    long copiedMillis,
+    Map<String, CheckpointId> checkpointsByTask,
+    Map<Integer, StoredSchema> schemasById) {
   /** It differs from all names of a cluster's store, as the prefix of the other objects does. */
   public static final String OBJECT_NAME = "copy/index";
 
@@ -46,7 +51,13 @@ public record CopyIndex(
         checkpoints.put(
             reader.readString(), new CheckpointId(reader.readVarInt(), reader.readVarLong()));
       }
-      return new CopyIndex(description, copiedMillis, checkpoints);
+      Map<Integer, StoredSchema> schemas = new TreeMap<>();
+      for (int remaining = reader.hasRemaining() ? reader.readCount() : 0;
+          remaining > 0;
+          remaining--) {
+        schemas.put((int) reader.readSignedVarLong(), StoredSchema.readFields(reader));
+      }
+      return new CopyIndex(description, copiedMillis, checkpoints, schemas);
     } catch (FormatException unreadable) {
       throw new CopyException("cannot read " + OBJECT_NAME + ": " + unreadable.getMessage());
     }
@@ -68,6 +79,14 @@ public record CopyIndex(
           writer.writeVarLong(id.epoch());
           writer.writeVarLong(id.sequence());
         });
+    if (!schemasById.isEmpty()) {
+      writer.writeVarLong(schemasById.size());
+      schemasById.forEach(
+          (id, schema) -> {
+            writer.writeSignedVarLong(id);
+            schema.writeFields(writer);
+          });
+    }
     writer.writeLong(computeChecksum(writer.getArray(), writer.size()));
     return writer.toByteArray();
   }

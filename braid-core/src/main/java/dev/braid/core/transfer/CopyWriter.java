@@ -6,6 +6,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.origin.NeededOffsets;
+import dev.braid.core.schema.StoredSchema;
 import dev.braid.state.CheckpointId;
 import dev.braid.state.format.BackupManifest;
 import dev.braid.state.format.CheckpointObject;
@@ -49,6 +50,9 @@ public record CopyWriter(
     JobDescription describeJob();
 
     Optional<byte[]> getBackupObject(TaskId task, String object);
+
+    /** Returns the Avro schemas that the job has stored before the call. */
+    Map<Integer, StoredSchema> listSchemas();
   }
 
   /** Applies a function to several tasks, possibly in parallel, and keeps their order. */
@@ -90,13 +94,17 @@ public record CopyWriter(
         }
       }
     }
+    // A schema is stored before its first use, so a later listing has all that the checkpoints
+    // need.
+    Map<Integer, StoredSchema> schemas =
+        job.plan().source().readsAvro() ? cluster.listSchemas() : Map.of();
     // A checkpoint may depend on a partition, a sink or a gap that the job has gained meanwhile.
     JobDescription description = cluster.describeJob();
     if (!description.topology().equals(job)
         || !target.compareAndSwap(
             CopyIndex.OBJECT_NAME,
             stored.map(ObjectStore.StoredObject::tag).orElse(null),
-            new CopyIndex(description, wallMillis, checkpoints).encodeIndex())) {
+            new CopyIndex(description, wallMillis, checkpoints, schemas).encodeIndex())) {
       return null;
     }
     garbage.forEach(target::delete);

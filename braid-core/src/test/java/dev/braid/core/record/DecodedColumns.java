@@ -79,7 +79,7 @@ final class DecodedColumns {
     return values.get(column).failure;
   }
 
-  private static String formatValue(SourceColumn column, Value value) {
+  static String formatValue(SourceColumn column, Value value) {
     if (value.isNull) {
       return value.failure == null ? "NULL" : INVALID;
     }

@@ -15,6 +15,7 @@ final class Routes {
   static final String TASK = "{task}";
   static final String WORKER = "{worker}";
   static final String OBJECT = "{object}";
+  static final String SCHEMA_ID = "{id}";
 
   /** The query parameter that tells a job from earlier and later ones with its name. */
   static final String INSTANCE = "instance";
@@ -91,6 +92,12 @@ final class Routes {
       Route.ofAdminQuery(POST, "/v1/jobs/{job}/input-retention")
           .withBodyFields("offsets")
           .withParameters(INSTANCE);
+  static final Route LIST_SCHEMAS =
+      Route.ofAdminQuery(GET, "/v1/jobs/{job}/schemas").withParameters(INSTANCE);
+  static final Route PUT_SCHEMA =
+      Route.ofCommand(PUT, "/v1/jobs/{job}/schemas/{id}")
+          .withBodyFields("schema", "rejection")
+          .withParameters(INSTANCE);
   static final Route REPAIR_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/repair")
           .withParameters("accept_loss", "take_over", "resume_from", INSTANCE);
@@ -149,6 +156,8 @@ final class Routes {
           PUT_BASE_OBJECT,
           IMPORT_ROWS,
           FIND_INPUT_RETENTION,
+          LIST_SCHEMAS,
+          PUT_SCHEMA,
           REPAIR_JOB,
           GET_CLUSTER,
           FENCE_CLUSTER,

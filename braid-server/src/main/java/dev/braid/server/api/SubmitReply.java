@@ -21,12 +21,12 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
   static List<String> checkInputSample(JobTopology job, TopicAdministrator topics) {
     JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
     SampleCheck check = new SampleCheck(plan);
-    topics.sampleInputTopic(plan.source(), job.input(), check::addRecord);
+    List<String> schemaWarnings = InputSample.readSample(plan.source(), job.input(), topics, check);
     return Stream.concat(
             IntStream.range(0, plan.source().listTopics().size())
                 .mapToObj(topicIndex -> describeDeletedInput(job, topicIndex))
                 .flatMap(Optional::stream),
-            check.listWarnings().stream())
+            Stream.concat(schemaWarnings.stream(), check.listWarnings().stream()))
         .toList();
   }
 

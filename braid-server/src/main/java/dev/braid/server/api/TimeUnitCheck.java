@@ -22,7 +22,7 @@ final class TimeUnitCheck {
       return;
     }
     SampleCheck check = new SampleCheck(plan);
-    topics.sampleInputTopic(source, input, check::addRecord);
+    List<String> unusedWarnings = InputSample.readSample(source, input, topics, check);
     Optional<String> refusal = check.findRefusal();
     if (refusal.isPresent()) {
       throw HttpException.ofBadRequest(

@@ -78,6 +78,9 @@ public final class TransferRoutes {
     router.addRoute(
         Routes.GET_BACKUP_OBJECT, request -> runTransfer(request, this::getBackupObject));
     router.addRoute(Routes.PUT_BASE_OBJECT, request -> runTransfer(request, this::putBaseObject));
+    JobSchemas schemas = new JobSchemas(store);
+    router.addRoute(Routes.LIST_SCHEMAS, request -> runTransfer(request, schemas::listSchemas));
+    router.addRoute(Routes.PUT_SCHEMA, request -> runTransfer(request, schemas::putSchema));
     BodyImport bodyImport = new BodyImport(store, blockingExecutor);
     router.addRoute(Routes.IMPORT_ROWS, request -> runTransfer(request, bodyImport::importRows));
     router.addRoute(

@@ -7,6 +7,7 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.connectors.registry.RegistryClient;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
@@ -22,6 +23,8 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
+import dev.braid.core.schema.SchemaConnectors;
+import dev.braid.core.schema.SchemaEnvironment;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.core.worker.WorkerAgent;
@@ -57,6 +60,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
@@ -69,6 +74,7 @@ public final class WorkerNode {
 
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
+  private static final int REGISTRY_THREAD_COUNT = 4;
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeRuntime runtime;
@@ -76,6 +82,7 @@ public final class WorkerNode {
 
   private final BackgroundPool background;
   private final BackgroundPool groupOffsetPool;
+  private final BackgroundPool registryPool;
   private final StoreResources storeResources;
   private final MemoryBudget memory = MemoryBudget.forHeap(HEAP_BYTES);
   private final ChunkBudget chunkBudget;
@@ -102,6 +109,7 @@ public final class WorkerNode {
 
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
+    registryPool = runtime.startPool("schema-registry", REGISTRY_THREAD_COUNT);
     groupOffsetPool = runtime.startPool("group-offsets", 1);
     // One thread stays free for sinks and checkpoints.
     chunkBudget =
@@ -204,11 +212,13 @@ public final class WorkerNode {
                     trackedBackground,
                     storeResources),
                 trackedBackground,
-                new GroupOffsetConnectors(
-                    new ResultTopicGuard(
-                        kafka.createConnectors(loop, this::getClaim), runtime.formatStorage()),
-                    runtime.topics,
-                    groupOffsetPool.bindToLoop(loop)),
+                new SchemaConnectors(
+                    new GroupOffsetConnectors(
+                        new ResultTopicGuard(
+                            kafka.createConnectors(loop, this::getClaim), runtime.formatStorage()),
+                        runtime.topics,
+                        groupOffsetPool.bindToLoop(loop)),
+                    createSchemaEnvironment(loop)),
                 new ReportForwarder(),
                 memory,
                 chunkBudget,
@@ -217,6 +227,19 @@ public final class WorkerNode {
     loop.setStateMachine(host::step);
     resources.addResource(() -> loop.requestClose(host::close));
     return new HostLoop(loop, host);
+  }
+
+  private SchemaEnvironment createSchemaEnvironment(EventLoop loop) {
+    RegistryClient client = runtime.topics.createRegistryClient();
+    BackgroundExecutor requests = registryPool.bindToLoop(loop);
+    return new SchemaEnvironment(
+        runtime.objectStore.bindToLoop(loop),
+        (url, id, callback) -> requests.submit(() -> client.fetchSchema(url, id), callback),
+        background.bindToLoop(loop),
+        SystemClock.INSTANCE,
+        (delayNanos, action) ->
+            CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, loop)
+                .execute(action));
   }
 
   private Node startServing(NodeResources resources) {

@@ -7,6 +7,7 @@ import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
+import dev.braid.simulation.kafka.SimulatedRegistry;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
@@ -29,6 +30,7 @@ public final class SimulatedCluster {
   private final ClusterShape shape;
   private final NodeLimits limits;
   private final JobDispatcher jobs;
+  private final SimulatedRegistry registry = new SimulatedRegistry();
   private final Map<String, WorkerProcess> workers = new LinkedHashMap<>();
   private final Map<String, CoordinatorProcess> coordinators = new LinkedHashMap<>();
 
@@ -69,6 +71,10 @@ public final class SimulatedCluster {
 
   public NodeLimits getLimits() {
     return limits;
+  }
+
+  public SimulatedRegistry getRegistry() {
+    return registry;
   }
 
   public JobDispatcher getJobs() {

@@ -14,6 +14,8 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.schema.SchemaConnectors;
+import dev.braid.core.schema.SchemaEnvironment;
 import dev.braid.simulation.checker.LocalRecoveryChecker;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
@@ -91,7 +93,14 @@ public final class WorkerLoop {
                 thread::post,
                 new StoreOpener(),
                 background,
-                cluster.getJobs().openConnectors(thread),
+                new SchemaConnectors(
+                    cluster.getJobs().openConnectors(thread),
+                    new SchemaEnvironment(
+                        infrastructure.bucket().openClient(thread, request -> {}),
+                        cluster.getRegistry().openClient(thread),
+                        background,
+                        process.getClock(),
+                        thread::postAfter)),
                 new ReportForwarder(),
                 worker.getMemory(),
                 worker.getChunkBudget(),

@@ -9,6 +9,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.RowFormatter;
+import dev.braid.simulation.kafka.SimulatedRegistry;
 import dev.braid.simulation.runtime.Violation;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
@@ -34,7 +35,10 @@ public final class IdentityJob {
   private final int sumCount;
   private final boolean hasDerivedOutputs;
   private final @Nullable WindowShape window;
-  private final JobPlan plan;
+  private JobPlan plan;
+
+  /** Null while the job reads JSON. */
+  private @Nullable SimulatedRegistry registry;
 
   /**
    * Creates a job of {@code viewCount} views, and {@code sinkCount} sinks that take the views in
@@ -58,6 +62,14 @@ public final class IdentityJob {
 
   public JobPlan getPlan() {
     return plan;
+  }
+
+  /** Makes the plan read Avro, and {@code newRegistry} serialize the records. */
+  public void useAvro(SimulatedRegistry newRegistry) {
+    registry = newRegistry;
+    plan =
+        new JobPlan(
+            plan.source().withSchemaRegistryUrl(SimulatedRegistry.URL), plan.views(), plan.sinks());
   }
 
   @Nullable WindowShape getWindow() {
@@ -84,7 +96,8 @@ public final class IdentityJob {
     if (window != null) {
       json.append(",\"ts\":").append(timeMillis);
     }
-    return json.append('}').toString().getBytes(UTF_8);
+    byte[] record = json.append('}').toString().getBytes(UTF_8);
+    return registry == null ? record : registry.serializeRecord(record);
   }
 
   /** Decodes a row that was read from its owner. */

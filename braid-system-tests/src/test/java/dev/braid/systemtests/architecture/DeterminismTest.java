@@ -65,6 +65,8 @@ class DeterminismTest {
                   "com.dynatrace.hash4j..",
                   "com.fasterxml.jackson..",
                   "it.unimi.dsi.fastutil..",
+                  // Only the schemas. The subpackages have files and sockets.
+                  "org.apache.avro",
                   "org.apache.datasketches..",
                   "org.jspecify..",
                   "org.slf4j.."),

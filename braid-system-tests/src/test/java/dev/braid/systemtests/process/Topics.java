@@ -27,6 +27,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -74,6 +75,26 @@ record Topics(String kafka) {
   void sendCompressedValue(String topic, String value)
       throws ExecutionException, InterruptedException {
     sendCompressedValues(topic, 1, 1, index -> value);
+  }
+
+  /** Sends each value to the partition after the previous one's, and waits for all. */
+  void sendBinaryValues(String topic, int partitionCount, List<byte[]> values)
+      throws ExecutionException, InterruptedException {
+    try (KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", kafka),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      List<Future<RecordMetadata>> results = new ArrayList<>();
+      for (byte[] value : values) {
+        results.add(
+            producer.send(
+                new ProducerRecord<>(topic, results.size() % partitionCount, null, value)));
+      }
+      for (Future<RecordMetadata> result : results) {
+        result.get();
+      }
+    }
   }
 
   /** Returns the offsets of {@code values} once they are acknowledged. */

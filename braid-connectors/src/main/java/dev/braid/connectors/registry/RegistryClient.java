@@ -1,0 +1,148 @@
+package dev.braid.connectors.registry;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.core.avro.WriterSchema;
+import dev.braid.core.schema.SchemaException;
+import dev.braid.core.schema.StoredSchema;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Fetches schemas by id. The calls block, and may come from several threads. A job chooses the URL,
+ * so it follows no redirect, and quotes no response that is not a registry's.
+ */
+public record RegistryClient(List<RegistryCredentials> credentials) {
+  /** Bounds the connection, each read, and the whole body of each response. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int MAX_REFERENCE_COUNT = 200;
+  private static final Set<String> OTHER_SCHEMA_TYPES = Set.of("JSON", "PROTOBUF");
+
+  /** Jobs that read JSON never load it. */
+  private static final class Mapper {
+    static final ObjectMapper INSTANCE = new ObjectMapper();
+  }
+
+  /** Returns a schema that can be parsed, or the rejection of an id that has another format. */
+  public StoredSchema fetchSchema(String url, int id) throws SchemaException {
+    JsonNode entry = fetchEntry(url, "/schemas/ids/" + id);
+    String schemaType = entry.path("schemaType").asText();
+    if (OTHER_SCHEMA_TYPES.contains(schemaType)) {
+      return StoredSchema.ofRejection("has type " + schemaType + " in the registry, and not AVRO");
+    }
+    List<String> schemas = new ArrayList<>();
+    collectSchemas(url, entry, new HashSet<>(), schemas);
+    try {
+      StoredSchema schema = StoredSchema.ofSchema(WriterSchema.inlineReferences(schemas));
+      if (schema.text().getBytes(StandardCharsets.UTF_8).length > StoredSchema.MAX_BYTES) {
+        throw new IllegalArgumentException("it exceeds " + StoredSchema.MAX_BYTES + " bytes");
+      }
+      WriterSchema unused = schema.parseSchema();
+      return schema;
+    } catch (IllegalArgumentException invalid) {
+      throw createFailure(url, "has a schema that cannot be read: " + invalid.getMessage());
+    }
+  }
+
+  /** Appends the schema of {@code entry}, after those to which it refers. */
+  private void collectSchemas(String url, JsonNode entry, Set<String> paths, List<String> schemas)
+      throws SchemaException {
+    for (JsonNode reference : entry.path("references")) {
+      String subject =
+          URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8);
+      // An id stays valid after its subjects are soft-deleted.
+      String path =
+          "/subjects/%s/versions/%d?deleted=true"
+              .formatted(subject.replace("+", "%20"), reference.path("version").asInt());
+      if (paths.add(path)) {
+        if (paths.size() > MAX_REFERENCE_COUNT) {
+          throw createFailure(url, "lists more than " + MAX_REFERENCE_COUNT + " references");
+        }
+        collectSchemas(url, fetchEntry(url, path), paths, schemas);
+      }
+    }
+    schemas.add(entry.path("schema").asText());
+  }
+
+  private JsonNode fetchEntry(String url, String path) throws SchemaException {
+    try {
+      JsonNode entry = Mapper.INSTANCE.readTree(fetchBody(url, path));
+      if (entry.path("schema").isTextual()) {
+        return entry;
+      }
+    } catch (JsonProcessingException notJson) {
+      // Its message would quote the response.
+    } catch (IOException | IllegalArgumentException failure) {
+      throw createFailure(url, "cannot be reached: " + failure);
+    }
+    throw createFailure(url, "answers GET " + path + " without a schema");
+  }
+
+  private byte[] fetchBody(String url, String path) throws IOException, SchemaException {
+    HttpURLConnection connection =
+        (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+    try {
+      connection.setInstanceFollowRedirects(false);
+      connection.setConnectTimeout((int) TIMEOUT.toMillis());
+      connection.setReadTimeout((int) TIMEOUT.toMillis());
+      connection.setRequestProperty(
+          "Accept", "application/vnd.schemaregistry.v1+json, application/json");
+      credentials.stream()
+          .filter(each -> each.appliesTo(url))
+          .findFirst()
+          .ifPresent(
+              each -> connection.setRequestProperty("Authorization", each.getAuthorization()));
+      int status = connection.getResponseCode();
+      if (status != HttpURLConnection.HTTP_OK) {
+        throw createFailure(
+            url, "answers GET %s with status %d%s".formatted(path, status, explainStatus(status)));
+      }
+      return readBody(url, connection.getInputStream());
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  private static byte[] readBody(String url, InputStream input)
+      throws IOException, SchemaException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    byte[] buffer = new byte[8192];
+    for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+      body.write(buffer, 0, count);
+      if (body.size() > StoredSchema.MAX_BYTES) {
+        throw createFailure(url, "answers with more than " + StoredSchema.MAX_BYTES + " bytes");
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new SocketTimeoutException("the response takes over " + TIMEOUT.toSeconds() + " s");
+      }
+    }
+    return body.toByteArray();
+  }
+
+  private static String explainStatus(int status) {
+    return switch (status) {
+      case HttpURLConnection.HTTP_NOT_FOUND -> ", so the schema is unknown or the URL is wrong";
+      case HttpURLConnection.HTTP_UNAUTHORIZED, HttpURLConnection.HTTP_FORBIDDEN ->
+          ", so a --kafka-config file needs valid credentials for this schema.registry.url";
+      default -> "";
+    };
+  }
+
+  private static SchemaException createFailure(String url, String predicate) {
+    return new SchemaException("the schema registry " + url + " " + predicate);
+  }
+}
