@@ -1,0 +1,11 @@
+# Independent tests on real processes
+
+A tester (a model) that wrote none of the code ran these tests. Each recorded what clients sent and got, and compared that with its own computation.
+All processes shared four cores, so nothing here measures P3.
+
+## Findings
+
+| Finding | How it showed | Cause |
+| --- | --- | --- |
+| `known/broker-restored-from-copy` | The broker's whole directory returned to an older copy. Rows counted 2,200 of 3,200 acknowledged events, and the job was `running`, although its backups covered the lost records. | Every check compares an offset and a leader epoch. The restored controller issued epoch 2 at offset 500 a second time. |
+| `known/view-without-sink-goes-back` | All 20 keys of a view without a sink fell from version 100 to about 52, before the sink of another view reported the loss. | `LostInputBarrier` waits only for the owner's own sinks. |
