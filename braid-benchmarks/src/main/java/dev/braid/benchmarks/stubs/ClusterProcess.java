@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 record ClusterProcess(String id, Role role, Process process, Path logFile) {
   enum Role {
-    COORDINATOR("c", 4096, 4),
+    COORDINATOR("c", 4096, 8),
     SOURCE_WORKER("s", 1024, 2),
     OWNER_WORKER("o", 1024, 2),
     STUBS("stubs-", 2048, 2);
@@ -28,6 +28,18 @@ record ClusterProcess(String id, Role role, Process process, Path logFile) {
       this.idPrefix = idPrefix;
       this.heapMebibytes = heapMebibytes;
       this.processorCount = processorCount;
+    }
+  }
+
+  /** Sends the signal {@code signalName}, such as {@code STOP}, to the process. */
+  void sendSignal(String signalName) throws InterruptedException {
+    try {
+      String command = "kill -%s %d".formatted(signalName, process.pid());
+      if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+        throw new IOException(command + " has failed");
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -172,6 +172,16 @@ final class StubBenchmark {
                 .orElseThrow());
   }
 
+  /** Stops the coordinator in {@code slot} for {@code outage}, and observes as long afterwards. */
+  String pauseCoordinator(int slot, Duration outage) throws InterruptedException {
+    ClusterProcess paused = cluster.findCoordinator(slot);
+    paused.sendSignal("STOP");
+    Thread.sleep(outage.toMillis());
+    paused.sendSignal("CONT");
+    Thread.sleep(outage.toMillis());
+    return "coordinator=" + paused.id();
+  }
+
   /** Kills the coordinator that writes, and restarts it after {@code outage}. */
   String restartCoordinator(Duration outage) throws InterruptedException {
     // A real task that has recovered waits for its stub senders, so the job may not be running.

@@ -163,12 +163,16 @@ final class StubCluster implements AutoCloseable {
 
   /** Kills the coordinator that writes the state, and returns its index. */
   int killWritingCoordinator() {
-    String id = client.getCluster().path("coordinators").path(0).path("id").asText();
-    ClusterProcess writer =
-        processes.stream().filter(process -> process.id().equals(id)).findAny().orElseThrow();
+    ClusterProcess writer = findCoordinator(0);
     processes.remove(writer);
     writer.process().destroyForcibly().onExit().join();
-    return Integer.parseInt(id.substring(Role.COORDINATOR.idPrefix.length()));
+    return Integer.parseInt(writer.id().substring(Role.COORDINATOR.idPrefix.length()));
+  }
+
+  /** The coordinator in slot 0 writes the state. */
+  ClusterProcess findCoordinator(int slot) {
+    String id = client.getCluster().path("coordinators").path(slot).path("id").asText();
+    return processes.stream().filter(process -> process.id().equals(id)).findAny().orElseThrow();
   }
 
   ClusterProcess startCoordinator(int index) throws IOException {

@@ -107,6 +107,8 @@ public final class StubClusterCommand implements Callable<Integer> {
     meter.measurePhase("cool-down", () -> waitWithoutLoad(window.dividedBy(3)));
     meter.measurePhase("rack-loss", benchmark::loseRack);
     if (options.coordinatorCount > 1) {
+      meter.measurePhase("pause-writer", () -> benchmark.pauseCoordinator(0, window));
+      meter.measurePhase("pause-backup", () -> benchmark.pauseCoordinator(1, window));
       meter.measurePhase("failover", () -> benchmark.restartCoordinator(window.dividedBy(3)));
       output.println("placement: " + benchmark.checkPlacement());
     }

@@ -104,7 +104,7 @@ public final class Coordinator {
   /**
    * Creates a coordinator, which starts with its first step.
    *
-   * @param grantSection guards what the thread of {@link #receiveMessage} shares with this one
+   * @param grantSection guards what the threads of {@link #receiveMessage} share with this one
    * @param onFatalError gets the reason why this process must exit; it does nothing afterwards
    */
   public Coordinator(
@@ -126,7 +126,7 @@ public final class Coordinator {
     pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
     probe = new StoreProbe(store, environment, this::requestRound, this::haltProcess);
     replica = new StateReplica(store, clock, settings, new ReplicaListener());
-    publisher = new StatePublisher(messenger, replica);
+    publisher = new StatePublisher(clock, messenger, replica);
     predecessorCheck =
         new PredecessorCheck(
             environment,
@@ -260,8 +260,8 @@ public final class Coordinator {
   }
 
   /**
-   * Takes a worker's or coordinator's message on any one thread, and grants a heartbeat at once if
-   * it may. Returns the rest of the work, to be run on the coordinator's thread in the order of
+   * Takes a worker's or coordinator's message on any thread, and grants a heartbeat at once if it
+   * may. Returns the rest of the work, to be run on the coordinator's thread in the order of
    * arrival. Both parts can throw {@link FormatException}.
    */
   public Runnable receiveMessage(byte[] bytes) {

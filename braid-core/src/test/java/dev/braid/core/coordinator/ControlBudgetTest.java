@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
+import dev.braid.core.control.MessageCodec;
 import dev.braid.core.placement.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,39 @@ class ControlBudgetTest {
       assertThat(requestMillis.get(index + 1) - requestMillis.get(index))
           .isBetween(expectedIntervals.get(index), expectedIntervals.get(index) + 50);
     }
+  }
+
+  @Test
+  void snapshotsForAllWorkersKeepTheirBudget() {
+    long receivedBytes = countReceivedBytes();
+    for (TestWorker worker : cluster.workers) {
+      Envelope request =
+          new Envelope(
+              worker.agent.getClusterState().getClusterId(),
+              worker.node.address(),
+              new ControlMessage.StateRequest(-1));
+      cluster.getObserver().handleMessage(MessageCodec.encodeEnvelope(request));
+    }
+
+    cluster.runFor(100);
+
+    assertThat(countReceivedBytes() - receivedBytes).isBetween(15_000_000L, 25_000_000L);
+  }
+
+  @Test
+  void workerThatWaitsForItsSnapshotKeepsItsSession() {
+    TestWorker joining = cluster.startWorker(WORKER_COUNT);
+    Runnable heal = cluster.network.cutLinks((sender, receiver) -> receiver == joining);
+    cluster.runFor(7_000);
+    heal.run();
+
+    cluster.runUntil(joining.agent::isReady, 1_000);
+    assertThat(joining.agent.getClusterState().getHeader().lastSessionId())
+        .isEqualTo(WORKER_COUNT + 1);
+  }
+
+  private long countReceivedBytes() {
+    return cluster.workers.stream().mapToLong(worker -> worker.receivedBytes).sum();
   }
 
   private int countActiveSessions() {

@@ -26,30 +26,35 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.security.MessageSigner;
 import dev.braid.server.transport.Handshake;
-import dev.braid.server.transport.Transport;
+import dev.braid.server.transport.ShardedTransport;
 import dev.braid.server.transport.TransportOwner;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /**
- * Runs a {@link Coordinator} on three loops. The network loop serves its connections and grants
- * leases, the control loop plans and answers queries, and the third serves HTTP.
+ * Runs a {@link Coordinator}. The network loops serve its connections and grant leases, the control
+ * loop plans and answers queries, and a further loop serves HTTP.
  */
 public final class CoordinatorNode {
   private static final int SUBMISSION_THREAD_COUNT = 4;
   private static final int STOP_CHECK_THREAD_COUNT = 4;
+
+  /** One loop for every two cores. With four, each answers at most 2,000 heartbeats a second. */
+  private static final int NETWORK_LOOP_COUNT =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
 
   /** A step judges silences, so it follows the heartbeats that the previous one has delayed. */
   private static final Duration INBOX_PHASE_LIMIT = Duration.ofMillis(150);
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
-  private final Transport transport;
+  private final List<EventLoop> networkLoops = new ArrayList<>();
+  private final ShardedTransport transport;
   private final Coordinator coordinator;
-  private final CoordinatorRounds networkRounds = new CoordinatorRounds();
   private final CoordinatorRounds controlRounds = new CoordinatorRounds();
 
   /** Copies of the coordinator's fields after its last step, for other threads. */
@@ -65,10 +70,16 @@ public final class CoordinatorNode {
     this.runtime = runtime;
     loop = runtime.startLoop("control");
     loop.setInboxPhaseLimit(INBOX_PHASE_LIMIT);
-    transport = runtime.createTransport("control", runtime.networkLoop, new ControlConnections());
+    networkLoops.add(runtime.networkLoop);
+    while (networkLoops.size() < NETWORK_LOOP_COUNT) {
+      networkLoops.add(runtime.startLoop("network-" + networkLoops.size()));
+    }
+    transport = runtime.createShardedTransport("control", networkLoops, new ControlConnections());
     coordinator =
         new Coordinator(
-            CoreWiring.createControlEnvironment(transport),
+            CoreWiring.createControlEnvironment(
+                (address, message) ->
+                    transport.sendPacket(address, CoreWiring.CONTROL_STREAM, message)),
             settings,
             runtime.objectStore.bindToLoop(loop),
             runtime.info,
@@ -109,11 +120,14 @@ public final class CoordinatorNode {
             runtime.options.kafka(), runtime.startPool("input-inspection", 1), loop);
     loop.execute(() -> coordinator.setInputInspector(inspector));
     loop.setStateMachine(this::stepCoordinator);
-    runtime.networkLoop.setStateMachine(
-        () -> {
-          networkRounds.waitForNextRound(clusterState);
-          return Clock.NEVER;
-        });
+    for (EventLoop networkLoop : networkLoops) {
+      CoordinatorRounds networkRounds = new CoordinatorRounds();
+      networkLoop.setStateMachine(
+          () -> {
+            networkRounds.waitForNextRound(clusterState);
+            return Clock.NEVER;
+          });
+    }
     MessageSigner signer = runtime.createSigner();
     runtime.nodeAcceptor.setInitializer(
         channel -> channel.pipeline().addFirst(new ExitReportDecoder(signer, this::offerMessage)));

@@ -3,6 +3,7 @@ package dev.braid.server.node;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.control.ControlTransport;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.transport.Transport;
@@ -41,11 +42,13 @@ final class CoreWiring {
   }
 
   static ControlEnvironment createControlEnvironment(Transport transport) {
+    return createControlEnvironment(
+        (address, message) -> transport.sendPacket(address, CONTROL_STREAM, message));
+  }
+
+  static ControlEnvironment createControlEnvironment(ControlTransport transport) {
     return new ControlEnvironment(
-        SystemClock.INSTANCE,
-        createRandom(),
-        (address, message) -> transport.sendPacket(address, CONTROL_STREAM, message),
-        ControlSettings.DEFAULT);
+        SystemClock.INSTANCE, createRandom(), transport, ControlSettings.DEFAULT);
   }
 
   /** Nonces must differ between processes, and the JDK's default seed depends only on the time. */

@@ -24,6 +24,7 @@ import dev.braid.server.runtime.Watchdog;
 import dev.braid.server.security.MessageSigner;
 import dev.braid.server.security.NodeTls;
 import dev.braid.server.security.SecuritySettings;
+import dev.braid.server.transport.ShardedTransport;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
 import java.io.IOException;
@@ -46,7 +47,11 @@ final class NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(30);
   private static final int HTTP_THREAD_COUNT = 2;
-  private static final int TLS_THREAD_COUNT = 2;
+
+  /** All workers shake hands with a coordinator that has restarted. Idle threads end. */
+  private static final int TLS_THREAD_COUNT =
+      Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
+
   private static final int RESOLVER_THREAD_COUNT = 8;
   private static final Duration WATCHDOG_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_MISSED_WATCHDOG_CHECKS = 15;
@@ -60,7 +65,7 @@ final class NodeRuntime {
   final FunctionDirectory functions;
   final ObjectStorePool objectStore;
 
-  /** Owns both listeners: a worker's loop for task traffic, or a coordinator's for leases. */
+  /** Owns both listeners: a worker's loop for task traffic, or a coordinator's first for leases. */
   final EventLoop networkLoop;
 
   final SocketAcceptor nodeAcceptor;
@@ -147,6 +152,14 @@ final class NodeRuntime {
   /** Creates a transport whose metrics have the label {@code plane}. */
   Transport createTransport(String plane, EventLoop loop, TransportOwner owner) {
     Transport transport = createUnmeteredTransport(loop, owner);
+    metrics.addTransport(plane, transport.getCounters());
+    return transport;
+  }
+
+  /** Like {@link #createTransport}, on several {@code loops}. */
+  ShardedTransport createShardedTransport(
+      String plane, List<EventLoop> loops, TransportOwner owner) {
+    ShardedTransport transport = new ShardedTransport(loops, resolver, owner, tls);
     metrics.addTransport(plane, transport.getCounters());
     return transport;
   }

@@ -155,7 +155,7 @@ final class PeerLink {
 
   /** Adopts a connection whose handshake has succeeded, in place of the silent ones. */
   void addConnection(Connection connection) {
-    connections.stream().filter(Connection::isSilent).forEach(this::scheduleClose);
+    closeSilentConnections();
     connections.add(connection);
     handshakeTimeoutMillis = Connection.REPEATED_HANDSHAKE_TIMEOUT_MILLIS;
     if (connection.equals(dialedConnection)) {
@@ -163,8 +163,13 @@ final class PeerLink {
     }
     backoffMillis = 0;
     transport.getCounters().openedConnections().increment();
+    transport.getOwner().handleConnect(address);
     connection.getChannel().closeFuture().addListener(closed -> removeConnection(connection));
     scheduleFlush();
+  }
+
+  void closeSilentConnections() {
+    connections.stream().filter(Connection::isSilent).forEach(this::scheduleClose);
   }
 
   /**

@@ -35,13 +35,23 @@ public final class Transport {
   private final TransportOwner owner;
   private final @Nullable NodeTls tls;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
-  private final TransportCounters counters = new TransportCounters();
+  private final TransportCounters counters;
   private final RunningClock runningClock = new RunningClock();
   private long nextLogNanos;
   private volatile boolean hasRarePings;
 
   /** {@code resolver} runs the blocking lookups of host names. {@code tls} is null on loopback. */
   public Transport(EventLoop loop, Executor resolver, TransportOwner owner, @Nullable NodeTls tls) {
+    this(loop, resolver, owner, tls, new TransportCounters());
+  }
+
+  Transport(
+      EventLoop loop,
+      Executor resolver,
+      TransportOwner owner,
+      @Nullable NodeTls tls,
+      TransportCounters counters) {
+    this.counters = counters;
     this.loop = loop;
     this.resolver = resolver;
     this.owner = owner;
@@ -69,8 +79,18 @@ public final class Transport {
         SocketAcceptor.MAX_CONNECTION_COUNT,
         channel -> {
           acceptor.markUnauthenticated(channel);
-          loop.getIoLoop().register(new Connection(this, channel, null).getChannel());
+          addAcceptedChannel(channel);
         });
+  }
+
+  /** Takes over {@code channel}, which is not registered yet. Thread-safe. */
+  void addAcceptedChannel(Channel channel) {
+    loop.getIoLoop().register(new Connection(this, channel, null).getChannel());
+  }
+
+  /** Call it from any thread when another transport has a new connection to {@code address}. */
+  void closeSilentConnections(String address) {
+    loop.execute(() -> getLink(address).closeSilentConnections());
   }
 
   /** Sends {@code packet} from any thread without blocking. The caller does not modify it later. */

@@ -27,6 +27,9 @@ public interface TransportOwner {
     return true;
   }
 
+  /** A connection to the peer has completed its handshake. */
+  default void handleConnect(String address) {}
+
   /** The peer's last connection has closed, or there is none and an attempt to connect failed. */
   default void handleDisconnect(String address) {}
 

@@ -52,6 +52,10 @@ public final class FailureDetector {
     final WorkerSession session;
     final long joinNanos;
     final SuspicionTimeout timeout;
+
+    /** Its worker repeats the request until it has the state, for which it may have to wait. */
+    long joinRequestNanos;
+
     long firstHeartbeatNanos = Clock.NEVER;
     long lastHeartbeatNanos = NO_HEARTBEAT;
     long lastArrivalNanos;
@@ -74,6 +78,7 @@ public final class FailureDetector {
       this.timeout = timeout;
       this.session = session;
       this.joinNanos = joinNanos;
+      joinRequestNanos = joinNanos;
     }
   }
 
@@ -185,6 +190,7 @@ public final class FailureDetector {
     Liveness sameId = sessionsByNodeId.get(registration.node().id());
     if (sameAddress != null) {
       sameAddress.isSuperseded = !sameAddress.session.registration().equals(registration);
+      sameAddress.joinRequestNanos = now;
     } else if (sameId != null && sameId.lastHeartbeatNanos < observationStartNanos) {
       sameId.isSuperseded = true;
     }
@@ -378,7 +384,8 @@ public final class FailureDetector {
     }
     return isObserved(liveness)
         ? now >= computeSuspicionNanos(liveness)
-        : now - Math.max(observationStartNanos, liveness.joinNanos) >= getReconnectTimeoutNanos();
+        : now - Math.max(observationStartNanos, liveness.joinRequestNanos)
+            >= getReconnectTimeoutNanos();
   }
 
   /** A session without tasks is kept, since its successor would get no lease either. */
