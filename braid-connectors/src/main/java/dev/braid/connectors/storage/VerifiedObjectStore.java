@@ -6,11 +6,15 @@ import dev.braid.core.warmup.WarmUp;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,10 @@ public final class VerifiedObjectStore implements BlockingObjectStore {
 
   private record Candidate(BlockingObjectStore store, AtomicBoolean isVerified) {}
 
+  /** A verification that hangs on its connection delays the others no longer than this. */
+  private static final long VERIFICATION_WAIT_MILLIS = 2_000;
+
+  private final Lock verificationLock = new ReentrantLock();
   private final Supplier<BlockingObjectStore> storeOpener;
   private final Supplier<ClusterState> knownState;
   private final AtomicReference<Candidate> current;
@@ -113,12 +121,31 @@ public final class VerifiedObjectStore implements BlockingObjectStore {
     Candidate candidate = getCandidate();
     try {
       if (!candidate.isVerified().get()) {
-        verifyOrigin(candidate);
+        verifyOriginOnce(candidate);
       }
       return request.sendTo(candidate.store());
     } catch (ReplacedDirectoryException replaced) {
       current.compareAndSet(candidate, openCandidate());
       throw replaced;
+    }
+  }
+
+  /** Concurrent requests share one read, because reads delay the coordinators' writes in MinIO. */
+  private void verifyOriginOnce(Candidate candidate) throws IOException {
+    boolean isLocked = false;
+    try {
+      isLocked = verificationLock.tryLock(VERIFICATION_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      if (!candidate.isVerified().get()) {
+        verifyOrigin(candidate);
+      }
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(
+          "interrupted while waiting for a read of " + StoreOrigin.OBJECT_NAME);
+    } finally {
+      if (isLocked) {
+        verificationLock.unlock();
+      }
     }
   }
 

@@ -10,6 +10,14 @@ import dev.braid.core.placement.StateDraft;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +80,29 @@ class VerifiedObjectStoreTest {
     knownState = ClusterState.EMPTY;
 
     assertThat(store.get("cluster/state")).isEmpty();
+  }
+
+  @Test
+  void concurrentFirstRequestsShareOneVerification() throws Exception {
+    writeState(STATE);
+    AtomicInteger verificationCount = new AtomicInteger();
+    BlockingObjectStore slowStore =
+        new VerifiedObjectStore(
+            () -> new DirectoryObjectStore(root),
+            () -> {
+              verificationCount.incrementAndGet();
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+              return STATE;
+            });
+    Callable<Boolean> request = () -> slowStore.list("jobs/").isEmpty();
+
+    ExecutorService threads = Executors.newFixedThreadPool(8);
+    for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(8, request))) {
+      assertThat(result.get()).isTrue();
+    }
+    threads.shutdown();
+
+    assertThat(verificationCount).hasValue(1);
   }
 
   private void assertOutage(String cause) {

@@ -123,6 +123,8 @@ public sealed interface ControlMessage {
    * A coordinator tells the others what it observes, periodically and after each change.
    *
    * @param sequence rises with each status of one process
+   * @param isWritingSlowly whether the sender has a pending write that the others should wait for
+   * @param readTimeoutNanos twice the duration of the sender's recent reads of the store
    * @param unheardSessions the active sessions that the sender has not heard for seconds
    * @param confirmedSessions revoked sessions whose last grant from the sender's slot has expired
    * @param exitingSlots the slots, the sender's included, that it knows to be about to exit
@@ -135,6 +137,8 @@ public sealed interface ControlMessage {
       long sequence,
       long stateVersion,
       boolean isStoreReachable,
+      boolean isWritingSlowly,
+      long readTimeoutNanos,
       List<UnheardSession> unheardSessions,
       List<Integer> suspectedSessions,
       List<Integer> confirmedSessions,

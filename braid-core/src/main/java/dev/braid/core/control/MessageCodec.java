@@ -380,6 +380,8 @@ public final class MessageCodec {
     writer.writeVarLong(status.sequence());
     writer.writeVarLong(status.stateVersion());
     writer.writeBoolean(status.isStoreReachable());
+    writer.writeBoolean(status.isWritingSlowly());
+    writer.writeVarLong(status.readTimeoutNanos());
     FieldCodec.writeList(
         writer,
         status.unheardSessions(),
@@ -400,6 +402,8 @@ public final class MessageCodec {
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
+        reader.readBoolean(),
+        reader.readVarLong(),
         FieldCodec.readList(
             reader, element -> new UnheardSession(element.readVarInt(), element.readVarLong())),
         FieldCodec.readIntegers(reader),

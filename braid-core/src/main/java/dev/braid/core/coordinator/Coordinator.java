@@ -524,6 +524,9 @@ public final class Coordinator {
     // If the store has lost a peer's newer version, this write would issue its epochs again.
     if (shouldWrite && !peers.knowsVersionAbove(getClusterState().getVersion())) {
       replica.writeChange(draft.createChange());
+      if (isGranting() && replica.isWritingSlowly()) {
+        peerExchange.publishStatus(/* isTick= */ false);
+      }
     }
   }
 

@@ -63,7 +63,10 @@ final class PeerExchange {
     return peers.checkRemainingMajority(membership.getSlot(), replica.getState());
   }
 
-  /** Tells the peers at every tick, and at once when a suspicion or confirmation has changed. */
+  /**
+   * Tells the peers at every tick, and at once when a suspicion, confirmation or slow write has
+   * changed.
+   */
   void publishStatus(boolean isTick) {
     ClusterState state = replica.getState();
     PeerStatus previous = lastStatus;
@@ -74,6 +77,8 @@ final class PeerExchange {
             previous == null ? 1 : previous.sequence() + 1,
             state.getVersion(),
             replica.isStoreReachable(),
+            replica.isWritingSlowly(),
+            replica.computeReadTimeoutNanos(),
             reportRelay.listUnheardSessions(),
             detector.listSuspectedSessions(),
             grants.listConfirmedSessions(membership.getAdmissionNanos(), clock.getNanos()),
@@ -84,6 +89,7 @@ final class PeerExchange {
     peers.updateConfirmations(membership.getSlot(), state);
     if (isTick
         || previous == null
+        || status.isWritingSlowly() != previous.isWritingSlowly()
         || !status.suspectedSessions().equals(previous.suspectedSessions())
         || !status.confirmedSessions().equals(previous.confirmedSessions())) {
       messenger.broadcastMessage(listPeerAddresses(), status);

@@ -146,7 +146,7 @@ final class Planner {
       cleaner.maybeDeleteObjects(state);
     }
     cleaner.maybeDeleteLateObjects();
-    if (!hasOwnEdits && !scheduler.isPlanningDue(rank)) {
+    if (!hasOwnEdits && !scheduler.isPlanningDue(rank, peers.isPeerWritingSlowly(ownSlot))) {
       return false;
     }
     health.updateVerdict(state);

@@ -1,6 +1,7 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.control.ControlMessage;
+import dev.braid.core.control.ControlSettings;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.health.WorkerHealth.Admission;
 import dev.braid.core.health.WorkerHealth.SilentPeer;
@@ -35,6 +36,10 @@ final class SessionHealth {
   private int[] peaks = new int[SYMPTOMS.size()];
   private int[] previousPeaks = peaks;
   private long peakPeriodEndNanos = Long.MIN_VALUE;
+
+  /** What the cluster's size adds to the heartbeat interval, and so to a gap and to the age. */
+  private long intervalExtensionNanos;
+
   private WorkerHealth health = WorkerHealth.NORMAL;
   private long sendNanos = Long.MIN_VALUE;
   private long arrivalNanos;
@@ -52,7 +57,11 @@ final class SessionHealth {
     if (heartbeat.sendTime().nanos() <= sendNanos) {
       return;
     }
-    if (sendNanos != Long.MIN_VALUE && nowNanos - arrivalNanos >= MIN_GAP_NANOS) {
+    intervalExtensionNanos =
+        ControlSettings.DEFAULT.computeHeartbeatIntervalNanos(state)
+            - ControlSettings.DEFAULT.heartbeatIntervalNanos();
+    if (sendNanos != Long.MIN_VALUE
+        && nowNanos - arrivalNanos >= MIN_GAP_NANOS + intervalExtensionNanos) {
       lastGapNanos = nowNanos;
     }
     int healedMillis = findHealedSilenceMillis(heartbeat.health(), state);
@@ -82,7 +91,7 @@ final class SessionHealth {
   }
 
   boolean isRecent(long nowNanos) {
-    return nowNanos - arrivalNanos < MAX_AGE_NANOS;
+    return nowNanos - arrivalNanos < MAX_AGE_NANOS + intervalExtensionNanos;
   }
 
   /** Returns whether the threads that probe services may still be working through a backlog. */

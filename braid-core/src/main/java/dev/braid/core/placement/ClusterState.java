@@ -2,6 +2,7 @@ package dev.braid.core.placement;
 
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,11 +157,9 @@ public final class ClusterState {
 
   /** Returns the number of tasks of each session that has any. */
   public Map<Integer, Integer> countTasksBySession() {
-    Map<Integer, Integer> taskCounts = new HashMap<>();
-    listPlacements().stream()
-        .filter(TaskPlacement::isAssigned)
-        .forEach(placement -> taskCounts.merge(placement.session(), 1, Integer::sum));
-    return taskCounts;
+    Int2IntOpenHashMap taskCounts = new Int2IntOpenHashMap(sessions.size());
+    jobs.values().forEach(job -> job.getTaskTable().addTaskCounts(taskCounts));
+    return new HashMap<>(taskCounts);
   }
 
   public StateChange createSnapshot() {

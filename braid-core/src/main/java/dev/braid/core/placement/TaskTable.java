@@ -3,6 +3,7 @@ package dev.braid.core.placement;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.TaskId;
 import dev.braid.state.Horizon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -145,6 +146,20 @@ final class TaskTable {
 
   int getStandbyCount() {
     return counts.standbyCount;
+  }
+
+  /** Adds each session's number of tasks to {@code taskCounts}, without creating placements. */
+  void addTaskCounts(Int2IntOpenHashMap taskCounts) {
+    for (TaskChunk[] chunks : stages) {
+      for (TaskChunk chunk : chunks) {
+        for (int offset = 0; offset < TaskChunk.TASK_COUNT; offset++) {
+          int session = chunk.getField(offset, SESSION);
+          if (session != WorkerSession.NONE) {
+            taskCounts.addTo(session, 1);
+          }
+        }
+      }
+    }
   }
 
   boolean hasUnfencedTask() {

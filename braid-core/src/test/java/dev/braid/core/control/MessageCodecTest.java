@@ -113,6 +113,8 @@ class MessageCodecTest {
             3,
             4,
             true,
+            false,
+            10,
             List.of(new ControlMessage.UnheardSession(8, 9)),
             List.of(5),
             List.of(6, 7),

@@ -29,6 +29,10 @@ final class TestStore {
   /** A longer listing times out after 30 s. */
   int maxListingSize = Integer.MAX_VALUE;
 
+  /** If positive, each write of the state holds the object's lock for this long. */
+  long serialWriteMillis;
+
+  private long lockEndNanos;
   boolean ignoresConditions;
   int stateWriteCount;
 
@@ -43,6 +47,10 @@ final class TestStore {
     String tag = "tag-" + ++tagCount;
     objects.put(name, new StoredObject(content, tag));
     return tag;
+  }
+
+  boolean hasQueuedWrites() {
+    return cluster.scheduler.getNanos() < lockEndNanos;
   }
 
   ObjectStore createClient(TestProcess process) {
@@ -82,6 +90,18 @@ final class TestStore {
     public void compareAndSwap(
         String name, String expectedTag, byte[] content, Callback<Optional<String>> callback) {
       stateWriteCount += name.equals(StoredState.OBJECT_NAME) ? 1 : 0;
+      if (serialWriteMillis > 0 && name.equals(StoredState.OBJECT_NAME)) {
+        long nowNanos = cluster.scheduler.getNanos();
+        lockEndNanos = Math.max(lockEndNanos, nowNanos) + TestScheduler.toNanos(serialWriteMillis);
+        cluster.scheduler.scheduleEvent(
+            lockEndNanos - nowNanos, () -> swapObject(name, expectedTag, content, callback));
+      } else {
+        swapObject(name, expectedTag, content, callback);
+      }
+    }
+
+    private void swapObject(
+        String name, String expectedTag, byte[] content, Callback<Optional<String>> callback) {
       runRequest(
           () -> {
             String tag = objects.containsKey(name) ? objects.get(name).tag() : null;

@@ -9,6 +9,7 @@ import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
 import dev.braid.connectors.registry.RegistryClient;
 import dev.braid.core.control.StopOutcome;
+import dev.braid.core.health.HealthProber;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
@@ -97,6 +98,7 @@ public final class WorkerNode {
   private final OffsetCommitter offsetCommitter;
   private final ExitWatcher exitWatcher;
   private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
+  private boolean hasProbedStore;
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
@@ -296,6 +298,7 @@ public final class WorkerNode {
               .map(function -> function.getDeclaration().sha256())
               .collect(Collectors.toSet()));
       updateExitReport();
+      verifyStoreOnce();
       offsetCommitter.handleAssignment();
       background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
     }
@@ -307,6 +310,17 @@ public final class WorkerNode {
     return job == null
         ? TopicClaim.INITIAL.withState(TopicClaim.State.UNVERIFIED)
         : job.getDefinition().getClaim(sinkIndex);
+  }
+
+  /**
+   * The first request after the join reads the cluster state's object. If all workers sent it at a
+   * job's start, they would delay the writes of its placements.
+   */
+  private void verifyStoreOnce() {
+    if (!hasProbedStore) {
+      hasProbedStore = true;
+      HealthProber.probeStore(runtime.objectStore.bindToLoop(heartbeatLoop), () -> {});
+    }
   }
 
   private void updateExitReport() {

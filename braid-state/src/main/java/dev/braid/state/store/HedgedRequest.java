@@ -25,6 +25,7 @@ public final class HedgedRequest<T> {
   private final Permits hedgePermits;
   private final Consumer<Callback<T>> sender;
   private final Callback<T> callback;
+  private long hedgeDelayNanos = HEDGE_DELAY_NANOS;
   private int attemptCount;
   private int runningCount;
   private boolean isComplete;
@@ -47,6 +48,12 @@ public final class HedgedRequest<T> {
     this.callback = callback;
   }
 
+  /** Sends a request whose attempts are slow only after {@code minHedgeDelayNanos}. */
+  public void sendRequest(long minHedgeDelayNanos) {
+    hedgeDelayNanos = Math.max(HEDGE_DELAY_NANOS, minHedgeDelayNanos);
+    sendRequest();
+  }
+
   public void sendRequest() {
     sendAttempt(/* permitCount= */ 0);
   }
@@ -54,7 +61,7 @@ public final class HedgedRequest<T> {
   private void sendAttempt(int permitCount) {
     attemptCount++;
     runningCount++;
-    scheduleNextAttempt(HEDGE_DELAY_NANOS);
+    scheduleNextAttempt(hedgeDelayNanos);
     sender.accept(
         Callback.of(
             result -> {

@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator.peer;
 
+import dev.braid.state.store.HedgedRequest;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlSettings;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest status of every coordinator, this one included, and what a majority of them says. */
 public final class PeerTracker {
   private static final int TIMEOUT_HEARTBEAT_COUNT = 3;
+  private static final int MAX_READ_TIMEOUT_RATIO = 4;
   private static final long NO_STAMP = 0;
 
   private final Clock clock;
@@ -147,6 +149,19 @@ public final class PeerTracker {
     return streamRecentStatuses().count() >= state.getMajorityCount();
   }
 
+  public boolean isPeerWritingSlowly(int ownSlot) {
+    return streamRecentStatuses().anyMatch(status -> hasAwaitedWrite(status, ownSlot));
+  }
+
+  /** A peer whose reads are much slower than this coordinator's has a slow path to a fast store. */
+  private boolean hasAwaitedWrite(PeerStatus status, int ownSlot) {
+    PeerStatus own = findRecentStatus(ownSlot);
+    long ownTimeoutNanos = Math.max(HedgedRequest.HEDGE_DELAY_NANOS, own == null ? 0 : own.readTimeoutNanos());
+    return status.isWritingSlowly()
+        && status.slot() != ownSlot
+        && status.readTimeoutNanos() <= MAX_READ_TIMEOUT_RATIO * ownTimeoutNanos;
+  }
+
   public boolean hasExitingCoordinator() {
     return streamRecentStatuses().anyMatch(PeerStatus::isExiting);
   }
@@ -188,18 +203,19 @@ public final class PeerTracker {
   }
 
   /**
-   * Returns how many coordinators that appear able to write precede {@code ownSlot}. Those that
+   * Returns how many coordinators that appear as able to write precede {@code ownSlot}. Those that
    * hear the most workers come first, since planning needs the workers' reports, and then lower
    * slots.
    */
   public int computeWriterRank(int ownSlot) {
     PeerStatus own = findRecentStatus(ownSlot);
     int ownCount = own == null ? 0 : own.unheardSessions().size();
+    boolean missesStore = own != null && !own.isStoreReachable();
     int rank = 0;
     for (int slot : peers.keySet()) {
       PeerStatus status = findRecentStatus(slot);
       if (status != null
-          && status.isStoreReachable()
+          && (status.isStoreReachable() || hasAwaitedWrite(status, ownSlot) || missesStore)
           && (status.unheardSessions().size() == ownCount
               ? slot < ownSlot
               : status.unheardSessions().size() < ownCount)) {

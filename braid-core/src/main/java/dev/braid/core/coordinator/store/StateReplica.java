@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class StateReplica {
   private static final Logger LOG = LoggerFactory.getLogger(StateReplica.class);
 
-  private static final int MAX_HEDGED_ATTEMPTS = 16;
+  /** Attempts contend for the object's lock in some stores, so more of them would collapse it. */
+  private static final int MAX_HEDGES_PER_REQUEST = 1;
 
   private record Timer(long deadlineNanos, Runnable action) {}
 
@@ -47,9 +48,10 @@ public final class StateReplica {
   private final Clock clock;
   private final ControlSettings settings;
   private final Listener listener;
-  private final Permits hedgedAttempts = new Permits(MAX_HEDGED_ATTEMPTS);
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::deadlineNanos));
+  private final AttemptTimeout readTimeout = new AttemptTimeout();
+  private final AttemptTimeout writeTimeout = new AttemptTimeout();
   private ClusterState state = ClusterState.EMPTY;
   private ChangeHistory history = ChangeHistory.EMPTY;
   private @Nullable String tag;
@@ -70,6 +72,9 @@ public final class StateReplica {
 
   private long readStartNanos = Clock.NEVER;
   private long writeStartNanos = Clock.NEVER;
+  private long writeBaseVersion;
+  private long writeTimeoutNanos;
+  private boolean hasLastWriteFailed;
   private long nextPollNanos;
   private long nextWriteNanos;
 
@@ -124,6 +129,22 @@ public final class StateReplica {
     return oldestStartNanos == Clock.NEVER
         ? Clock.NEVER
         : oldestStartNanos + settings.getStorePollIntervalNanos();
+  }
+
+  /** Returns whether a write is pending that outlasts a backup's delay, but is not overdue yet. */
+  public boolean isWritingSlowly() {
+    if (writeStartNanos == Clock.NEVER) {
+      return false;
+    }
+    long ageNanos = clock.getNanos() - writeStartNanos;
+    boolean isSlow =
+        writeTimeoutNanos > HedgedRequest.HEDGE_DELAY_NANOS
+            || (!hasLastWriteFailed && ageNanos >= HedgedRequest.HEDGE_DELAY_NANOS / 2);
+    return isSlow && ageNanos < Math.max(writeTimeoutNanos, settings.getStorePollIntervalNanos());
+  }
+
+  public long computeReadTimeoutNanos() {
+    return readTimeout.computeNanos(clock.getNanos());
   }
 
   public boolean canWrite() {
@@ -182,7 +203,7 @@ public final class StateReplica {
       readObject();
       return;
     }
-    this.<Optional<byte[]>>sendRequest(
+    this.<Optional<byte[]>>sendRead(
         reply -> store.getRange(StoredState.OBJECT_NAME, 0, StoredState.HEADER_BYTES, reply),
         Callback.of(this::handleHeader, failure -> failRead(failure.toString())));
   }
@@ -201,27 +222,34 @@ public final class StateReplica {
         new StoredState(
             state.applyChange(change).createSnapshot(), history.appendChange(change).changes());
     writeStartNanos = clock.getNanos();
+    writeBaseVersion = change.baseVersion();
+    writeTimeoutNanos = writeTimeout.computeNanos(writeStartNanos);
     String expectedTag = tag;
     byte[] content = stored.encodeObject();
-    this.<Optional<String>>sendRequest(
-        reply ->
-            store.compareAndSwap(
-                StoredState.OBJECT_NAME,
-                expectedTag,
-                content,
-                Callback.of(
-                    newTag -> {
-                      newTag.ifPresent(storedTag -> handleStoredChange(change, storedTag));
-                      reply.handleSuccess(newTag);
-                    },
-                    reply::handleFailure)),
-        Callback.of(newTag -> handleWriteEnd(change), this::handleWriteFailure));
+    this.<Optional<String>>createRequest(
+            reply ->
+                store.compareAndSwap(
+                    StoredState.OBJECT_NAME,
+                    expectedTag,
+                    content,
+                    Callback.of(
+                        newTag -> {
+                          newTag.ifPresent(storedTag -> handleStoredChange(change, storedTag));
+                          reply.handleSuccess(newTag);
+                        },
+                        reply::handleFailure)),
+            Callback.of(newTag -> handleWriteEnd(change), this::handleWriteFailure))
+        .sendRequest(writeTimeoutNanos);
   }
 
-  private <T> void sendRequest(Consumer<Callback<T>> sender, Callback<T> callback) {
+  private <T> void sendRead(Consumer<Callback<T>> sender, Callback<T> callback) {
+    createRequest(sender, callback).sendRequest(computeReadTimeoutNanos());
+  }
+
+  private <T> HedgedRequest<T> createRequest(Consumer<Callback<T>> sender, Callback<T> callback) {
     HedgedRequest.Timer timer =
         (deadlineNanos, action) -> timers.add(new Timer(deadlineNanos, action));
-    new HedgedRequest<>(clock, timer, hedgedAttempts, sender, callback).sendRequest();
+    return new HedgedRequest<>(clock, timer, new Permits(MAX_HEDGES_PER_REQUEST), sender, callback);
   }
 
   /** The attempt that has stored {@code change} can end after a later one that it has excluded. */
@@ -234,6 +262,7 @@ public final class StateReplica {
   }
 
   private void handleWriteEnd(StateChange change) {
+    hasLastWriteFailed = false;
     writeStartNanos = Clock.NEVER;
     if (state.getVersion() == change.baseVersion()) {
       readBeforeWrite = requestRead();
@@ -244,6 +273,10 @@ public final class StateReplica {
   /** The write may still take effect. A later read finds it, or a later write excludes it. */
   private void handleWriteFailure(Exception failure) {
     LOG.warn("Cannot write {}: {}", StoredState.OBJECT_NAME, failure.toString());
+    hasLastWriteFailed = true;
+    if (clock.getNanos() - writeStartNanos >= settings.getStorePollIntervalNanos()) {
+      recordWriteDuration();
+    }
     writeStartNanos = Clock.NEVER;
     nextWriteNanos = clock.getNanos() + settings.heartbeatIntervalNanos();
     readBeforeWrite = requestRead();
@@ -260,7 +293,7 @@ public final class StateReplica {
 
   private void readObject() {
     long minimumVersion = state.getVersion();
-    this.<Optional<StoredObject>>sendRequest(
+    this.<Optional<StoredObject>>sendRead(
         reply -> store.get(StoredState.OBJECT_NAME, reply),
         Callback.of(
             object -> handleObject(object, Math.max(minimumVersion, copiedVersion)),
@@ -316,13 +349,25 @@ public final class StateReplica {
   }
 
   private void applyChange(StateChange change) {
+    recordWriteDuration();
     ClusterState previous = state;
     state = previous.applyChange(change);
     history = history.appendChange(change);
     listener.handleStateChange(previous, state, change);
   }
 
+  /**
+   * A write is timed until any coordinator stores the next version. So one that alone is slow or
+   * cut off keeps a short timeout.
+   */
+  private void recordWriteDuration() {
+    if (writeStartNanos != Clock.NEVER && state.getVersion() == writeBaseVersion) {
+      writeTimeout.recordDuration(clock.getNanos() - writeStartNanos, clock.getNanos());
+    }
+  }
+
   private void completeRead() {
+    readTimeout.recordDuration(clock.getNanos() - readStartNanos, clock.getNanos());
     if (succeededRead < startedRead - 1) {
       LOG.info("{} is readable again", StoredState.OBJECT_NAME);
     }
