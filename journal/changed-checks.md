@@ -449,3 +449,7 @@ A task that fails for good between two of those listings would be missed, as one
 
 - `JobFileErrorTest` expected `format = 'avro'` to be refused. It now expects that of `'protobuf'`, and has five more cases for `schema_registry_url`.
 - `DeterminismTest` permits the package `org.apache.avro`, without its subpackages, for [parsing schemas](avro.md).
+## Grants through a long step
+
+`BusyCoordinatorTest.controlThreadsThatHangEndTheGrants` expected all leases to have ended 2 s into a hang of the control threads. A [recent read](slow-state-writes.md#long-steps) now permits grants for 2.85 s,
+so it expects that after 3.75 s, and then for as long as before.

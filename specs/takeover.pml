@@ -21,9 +21,12 @@
  * without the store. And a paused process may grant again without a read, once its read has timed
  * out, if its pauses were shorter than the delay or both other old processes grant.
  *
+ * Paused or not, a process may grant until the delay has passed since the start of a read that
+ * showed no takeover. At the latest, that read started as the takeover was stored.
+ *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK REPLACED_COUNT=2 SHORT_DELAY DELAY_FROM_REGISTRATION TAKEOVER_OF_MINORITY COUNT_UNADMITTED_PEER
- * CHECK REPLACED_COUNT=2 CONFIRM_AT_ADMISSION GRANT_AFTER_PAUSE READ_FROM_BEFORE_PAUSE SLOW_READS
+ * CHECK REPLACED_COUNT=2 CONFIRM_AT_ADMISSION GRANT_AFTER_PAUSE READ_FROM_BEFORE_PAUSE SLOW_READS LONG_READ_VALIDITY
  * CHECK REPLACED_COUNT=2,RESUME=1 RESUME_BEFORE_TIMEOUT RESUME_WITHOUT_PEERS RESUME_WITH_ONE_PEER
  * CHECK REPLACED_COUNT=2,PROOF=1 DELAY_WITHOUT_PROOF UNLOCKED_DIRECTORY UNCONFIRMED_STOP GRANT_AFTER_STOP ADMIT_WITHOUT_WORKER EARLY_FENCE
  */
@@ -39,6 +42,12 @@
 #define DELAY_TICKS 2
 #else
 #define DELAY_TICKS 3
+#endif
+
+#ifdef LONG_READ_VALIDITY
+#define VALIDITY_TICKS (DELAY_TICKS + 2)
+#else
+#define VALIDITY_TICKS DELAY_TICKS
 #endif
 
 #define bit(element) (1 << (element))
@@ -59,7 +68,7 @@ byte known[6], expiryTicks[6];
 #define NO_READ 0
 #define STALE_READ 1
 #define CURRENT_READ 2
-byte readState[3], pollTicks[3], readTicks[3];
+byte readState[3], pollTicks[3], readTicks[3], validityTicks[3];
 bool isPaused[3], needsRead[3], isReadOutdated[3];
 #define isOldRunning(slot) (!(known[slot] & bit(slot)))
 #define isGranting(slot) (isOldRunning(slot) && !isPaused[slot] && !needsRead[slot] && !isStopped(slot))
@@ -149,7 +158,7 @@ proctype OldProcess(byte slot) {
 end:
   do
   :: d_step {
-       isGranting(slot) && !(known[slot] & REVOKED);
+       (isGranting(slot) || (isOldRunning(slot) && validityTicks[slot] > 0)) && !(known[slot] & REVOKED);
        grantLease(slot)
      }
   :: d_step { !(stored & bit(slot)) && isOldRunning(slot); known[slot] = stored }
@@ -229,6 +238,9 @@ end:
       :: hasMajority(unadmittedSlots) && (unadmittedSlots & ~assumedSlots & bit(element)) ->
          assumedSlots = assumedSlots | bit(element);
          readState[element] = STALE_READ;
+#ifndef PROOF
+         validityTicks[element] = VALIDITY_TICKS;
+#endif
          pollTicks[element] = POLL_TICKS;
          readTicks[element] = READ_TICKS
       :: else
@@ -316,6 +328,7 @@ end:
          decrement(slotTicks[element]);
          decrement(pollTicks[element]);
          decrement(readTicks[element]);
+         decrement(validityTicks[element]);
 #ifdef RESUME
          decrement(timeoutTicks[element]);
          pausedTicks[element] = pausedTicks[element] + (isPaused[element] && pausedTicks[element] < DELAY_TICKS);

@@ -97,6 +97,14 @@ public record ControlSettings(
     return takeoverDelayNanos;
   }
 
+  /**
+   * Returns for how long after its start a read of the state excludes a completed takeover. The
+   * margin is for the drift of clocks.
+   */
+  public long getReadValidityNanos() {
+    return takeoverDelayNanos - takeoverDelayNanos / 20;
+  }
+
   /** Returns the pause after which a coordinator reads the store before it grants again. */
   public long getPauseThresholdNanos() {
     return takeoverDelayNanos / 3;

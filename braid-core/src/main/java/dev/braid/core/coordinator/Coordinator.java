@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.lease.SendTime;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.control.ControlEnvironment;
@@ -70,6 +71,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   private final Clock clock;
+  private final ControlSettings settings;
   private final Consumer<String> onFatalError;
   private final Messenger messenger;
   private final PauseDetector pauses;
@@ -120,7 +122,7 @@ public final class Coordinator {
     this.onFatalError = onFatalError;
     clock = environment.clock();
     grants = new GrantLog(grantSection);
-    ControlSettings settings = environment.settings();
+    settings = environment.settings();
     rounds = new RoundSchedule(settings.heartbeatIntervalNanos());
     messenger = new Messenger(environment.transport(), node.address());
     pauses = new PauseDetector(clock, settings.getPauseThresholdNanos());
@@ -422,15 +424,31 @@ public final class Coordinator {
     }
   }
 
+  /** A recent read lets the grants outlast a long step or a short pause. */
   private LeaseGranter.@Nullable Permit createPermit() {
-    return isGranting()
-        ? new LeaseGranter.Permit(
-            pauses.getLastCheckTime(),
-            membership.getSlot(),
-            membership.getGenerations(),
-            replica.hasReadStore(),
-            replica.computeReachableUntilNanos())
-        : null;
+    if (isHalted || !membership.isRegistered()) {
+      return null;
+    }
+    SendTime checkTime = pauses.getLastCheckTime();
+    SendTime readTime = replica.getSucceededReadStartTime();
+    long validityNanos = settings.getReadValidityNanos();
+    long thresholdNanos = settings.getPauseThresholdNanos();
+    if (readTime != null
+        && (!pauseGuard.permitsGrants()
+            || readTime.nanos() + validityNanos > checkTime.nanos() + thresholdNanos)) {
+      return createPermit(readTime, validityNanos);
+    }
+    return pauseGuard.permitsGrants() ? createPermit(checkTime, thresholdNanos) : null;
+  }
+
+  private LeaseGranter.Permit createPermit(SendTime startTime, long durationNanos) {
+    return new LeaseGranter.Permit(
+        startTime,
+        durationNanos,
+        membership.getSlot(),
+        membership.getGenerations(),
+        replica.hasReadStore(),
+        replica.computeReachableUntilNanos());
   }
 
   private void handleSessionEnd(SessionEnded ended) {

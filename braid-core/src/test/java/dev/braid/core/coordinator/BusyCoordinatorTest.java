@@ -22,12 +22,25 @@ class BusyCoordinatorTest {
         .containsOnly(ControlSettings.DEFAULT.getMinSuspicionTimeoutNanos());
   }
 
-  /** Only the control thread reads the store, and so learns of a takeover (R12). */
+  @Test
+  void stepsOfTwoSecondsLapseNoLease() {
+    for (int step = 0; step < 10; step++) {
+      stallCoordinators(2000);
+      cluster.assertHoldsFor(2200 + 130 * step, this::hasAllLeases);
+    }
+
+    assertThat(cluster.listEpochs()).containsOnly(1);
+  }
+
+  /**
+   * Only the control thread reads the store, and so learns of a takeover (R12). That takes 3 s, and
+   * the last lease 900 ms more.
+   */
   @Test
   void controlThreadsThatHangEndTheGrants() {
-    stallCoordinators(5000);
+    stallCoordinators(6750);
 
-    cluster.runFor(2000);
+    cluster.runFor(3750);
 
     cluster.assertHoldsFor(2900, () -> cluster.countPublishingTasks() == 0);
     cluster.awaitRunningJob(1000);

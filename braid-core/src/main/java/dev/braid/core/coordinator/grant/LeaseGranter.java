@@ -29,12 +29,13 @@ public final class LeaseGranter {
   /**
    * What the coordinator's thread knows of its right to grant.
    *
-   * @param checkTime its last check for a pause. The permit ends a pause threshold later, since a
-   *     takeover may then have replaced this process
+   * @param durationNanos for how long after {@code startTime} no takeover can have replaced this
+   *     process unnoticed
    * @param storeDeadlineNanos from when the store counts as unreachable
    */
   public record Permit(
-      SendTime checkTime,
+      SendTime startTime,
+      long durationNanos,
       int slot,
       List<Integer> generations,
       boolean hasReadStore,
@@ -130,8 +131,8 @@ public final class LeaseGranter {
   }
 
   private boolean hasExpired(Permit current) {
-    return PauseDetector.measureGapNanos(current.checkTime(), SendTime.readClock(clock))
-        > settings.getPauseThresholdNanos();
+    return PauseDetector.measureGapNanos(current.startTime(), SendTime.readClock(clock))
+        > current.durationNanos();
   }
 
   /** A replacement of which no peer knew may have confirmed a revocation that the copy lacks. */

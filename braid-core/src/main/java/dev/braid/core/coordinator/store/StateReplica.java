@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator.store;
 
+import dev.braid.core.lease.SendTime;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
@@ -71,6 +72,8 @@ public final class StateReplica {
   private long readBeforeWrite = 1;
 
   private long readStartNanos = Clock.NEVER;
+  private @Nullable SendTime readStartTime;
+  private @Nullable SendTime succeededReadStartTime;
   private long writeStartNanos = Clock.NEVER;
   private long writeBaseVersion;
   private long writeTimeoutNanos;
@@ -112,6 +115,11 @@ public final class StateReplica {
   /** Returns whether the read with this number, or a later one, has succeeded. */
   public boolean hasRead(long readNumber) {
     return succeededRead >= readNumber;
+  }
+
+  /** Returns a time before which every stored version is part of this copy, or null. */
+  public @Nullable SendTime getSucceededReadStartTime() {
+    return succeededReadStartTime;
   }
 
   /** Returns whether the last read has succeeded and no request is overdue. */
@@ -198,6 +206,7 @@ public final class StateReplica {
     }
     startedRead++;
     readStartNanos = now;
+    readStartTime = SendTime.readClock(clock);
     nextPollNanos = now + settings.getStorePollIntervalNanos();
     if (!hasRead(readBeforeWrite)) {
       readObject();
@@ -373,6 +382,7 @@ public final class StateReplica {
     }
     readStartNanos = Clock.NEVER;
     succeededRead = startedRead;
+    succeededReadStartTime = readStartTime;
     listener.handleRequestEnd();
   }
 
