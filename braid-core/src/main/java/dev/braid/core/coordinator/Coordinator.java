@@ -1,6 +1,5 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.core.lease.SendTime;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.CriticalSection;
 import dev.braid.core.control.ControlEnvironment;
@@ -47,6 +46,7 @@ import dev.braid.core.coordinator.store.StateReplica;
 import dev.braid.core.coordinator.store.StoreProbe;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.SwitchProposal;
+import dev.braid.core.lease.SendTime;
 import dev.braid.core.origin.InputInspector;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;

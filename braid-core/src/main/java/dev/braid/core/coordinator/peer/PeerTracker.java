@@ -1,12 +1,12 @@
 package dev.braid.core.coordinator.peer;
 
-import dev.braid.state.store.HedgedRequest;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlMessage.PeerStatus;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.CoordinatorRecord;
 import dev.braid.core.placement.WorkerSession;
+import dev.braid.state.store.HedgedRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -156,7 +156,8 @@ public final class PeerTracker {
   /** A peer whose reads are much slower than this coordinator's has a slow path to a fast store. */
   private boolean hasAwaitedWrite(PeerStatus status, int ownSlot) {
     PeerStatus own = findRecentStatus(ownSlot);
-    long ownTimeoutNanos = Math.max(HedgedRequest.HEDGE_DELAY_NANOS, own == null ? 0 : own.readTimeoutNanos());
+    long ownTimeoutNanos =
+        Math.max(HedgedRequest.HEDGE_DELAY_NANOS, own == null ? 0 : own.readTimeoutNanos());
     return status.isWritingSlowly()
         && status.slot() != ownSlot
         && status.readTimeoutNanos() <= MAX_READ_TIMEOUT_RATIO * ownTimeoutNanos;

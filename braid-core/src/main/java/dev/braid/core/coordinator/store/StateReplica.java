@@ -1,10 +1,10 @@
 package dev.braid.core.coordinator.store;
 
-import dev.braid.core.lease.SendTime;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
+import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.state.object.ObjectStore;
