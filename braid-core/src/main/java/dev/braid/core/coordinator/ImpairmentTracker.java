@@ -117,7 +117,8 @@ final class ImpairmentTracker {
         outliers.putIfAbsent(
             session.id,
             new Outlier(
-                symptom.getConfirmationNanos(), symptom.describeValue(session.getHealth())));
+                symptom.selectConfirmationNanos(session, sessions.size()),
+                symptom.describeValue(session.getHealth())));
       }
     }
     return outliers;

@@ -149,7 +149,7 @@ final class MovePlanner {
     this.reports = reports;
     this.loads = loads;
     this.isExiting = isExiting;
-    moves = new MoveTracker(clock, detector, preloads);
+    moves = new MoveTracker(clock, detector, preloads, loads);
     addedSinks = new AddedSinkPlanner(reports);
     overloads = new OverloadPlanner(clock, loads);
     delayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rebalanceDelayMillis());
@@ -283,9 +283,15 @@ final class MovePlanner {
         return;
       }
       long shortDelayNanos = delayNanos / CHURN_DELAY_DIVISOR;
-      if (membershipTimer.isSettled()) {
+      long quietNanos = clock.getNanos() - lastRevocationNanos;
+      if (hasChurn && quietNanos < delayNanos && Rebalancer.isPaced(round.state())) {
+        // The next lost tasks fill the replacements, and so no healthy task has to stop.
+        if (quietNanos >= shortDelayNanos) {
+          planRebalancing(round, canMove, delayNanos, CHURN_DONOR_FACTOR);
+        }
+      } else if (membershipTimer.isSettled()) {
         planRebalancing(round, canMove, delayNanos, /* donorFactor= */ 1);
-      } else if (hasChurn && clock.getNanos() - lastRevocationNanos >= shortDelayNanos) {
+      } else if (hasChurn && quietNanos >= shortDelayNanos) {
         planRebalancing(round, canMove, delayNanos, /* donorFactor= */ 1);
         if (round.draft().isEmpty()) {
           planRebalancing(round, canMove, shortDelayNanos, CHURN_DONOR_FACTOR);
@@ -351,6 +357,7 @@ final class MovePlanner {
   /** Only a new session receives tasks, and only until it once has its share, so nothing flaps. */
   private void planRebalancing(
       Round round, Predicate<TaskPlacement> canMove, long minMembershipNanos, double donorFactor) {
+    boolean isPaced = Rebalancer.isPaced(round.state());
     Set<Integer> receivingSessionIds =
         round.activeMoves().stream()
             .map(TaskPlacement::getSuccessorSession)
@@ -359,6 +366,7 @@ final class MovePlanner {
         round.candidates().stream()
             .filter(session -> session.mode() == WorkerSession.Mode.NEEDS_SHARE)
             .filter(session -> !receivingSessionIds.contains(session.id()))
+            .filter(session -> !isPaced || !loads.isContended(session.id()))
             .filter(
                 session ->
                     detector.measureMembershipNanos(session.id())
@@ -369,6 +377,12 @@ final class MovePlanner {
     if (targets.isEmpty() || clock.getNanos() < nextBatchNanos) {
       return;
     }
+    if (isPaced) {
+      nextBatchNanos = Math.max(suspensionEndNanos, clock.getNanos() + PACED_BATCH_INTERVAL_NANOS);
+      if (clock.getNanos() < suspensionEndNanos) {
+        return;
+      }
+    }
     coolDownEndNanosByTask.values().removeIf(endNanos -> endNanos <= clock.getNanos());
     Rebalancer rebalancer =
         new Rebalancer(
@@ -377,10 +391,6 @@ final class MovePlanner {
             loads,
             canMove.and(task -> !coolDownEndNanosByTask.containsKey(task.getKey())),
             donorFactor);
-    if (rebalancer.isPaced() && clock.getNanos() < suspensionEndNanos) {
-      nextBatchNanos = suspensionEndNanos;
-      return;
-    }
     // Each target costs a pass over all tasks, even if it can take none. So they take turns.
     Collections.rotate(targets, rebalanceRoundCount++ % targets.size() * MAX_REBALANCE_TARGETS);
     for (WorkerSession target :
@@ -403,8 +413,7 @@ final class MovePlanner {
             Successor.Phase.PRELOAD);
       }
     }
-    if (rebalancer.isPaced() && round.draft().countTaskUpdates() > 0) {
-      nextBatchNanos = clock.getNanos() + PACED_BATCH_INTERVAL_NANOS;
+    if (isPaced && round.draft().countTaskUpdates() > 0) {
       for (TaskPlacement task : round.draft().createChange().tasks()) {
         coolDownEndNanosByTask.put(task.getKey(), clock.getNanos() + PACED_COOL_DOWN_NANOS);
       }

@@ -4,6 +4,8 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.coordinator.report.PreloadTable;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.LoadTable;
+import dev.braid.core.placement.Rebalancer;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.Successor;
@@ -28,6 +30,9 @@ final class MoveTracker {
   /** A longer preload no longer delays the rebalancing of other jobs. */
   private static final long SLOW_PRELOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A preloaded move whose target is still contended after this time is cancelled. */
+  private static final long CONTENDED_TARGET_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private static final long HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long IMPAIRED_HANDOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -36,12 +41,14 @@ final class MoveTracker {
   private final Clock clock;
   private final FailureDetector detector;
   private final PreloadTable preloads;
+  private final LoadTable loads;
   private final Map<Long, Move> moves = new TreeMap<>();
 
-  MoveTracker(Clock clock, FailureDetector detector, PreloadTable preloads) {
+  MoveTracker(Clock clock, FailureDetector detector, PreloadTable preloads, LoadTable loads) {
     this.clock = clock;
     this.detector = detector;
     this.preloads = preloads;
+    this.loads = loads;
   }
 
   void handleStateChange(ClusterState current, StateChange change) {
@@ -96,6 +103,10 @@ final class MoveTracker {
           || impairedSessionIds.contains(successor.session())
           || hasExcludedTarget(task, candidates)) {
         draft.putTask(task.withSuccessor(null));
+      } else if (!isUrgent && isAwaitingTargetCpu(task, draft.getState())) {
+        if (preloads.isPreloaded(task) && phaseNanos >= CONTENDED_TARGET_TIMEOUT_NANOS) {
+          draft.putTask(task.withSuccessor(null));
+        }
       } else if (detector.isHealthy(successor.session())
           && (isUrgent
               ? dependencies.canLeaveImpairedWorker(task)
@@ -105,6 +116,16 @@ final class MoveTracker {
         draft.putTask(task.withSuccessor(successor.withPhase(Successor.Phase.HANDOVER)));
       }
     }
+  }
+
+  /** In a large cluster, a task that may stay where it is does not stop for a contended target. */
+  private boolean isAwaitingTargetCpu(TaskPlacement task, ClusterState state) {
+    WorkerSession origin = state.findSession(task.session());
+    return loads.isContended(task.getSuccessorSession())
+        && task.getSuccessorSession() != task.session()
+        && origin != null
+        && !origin.isDraining()
+        && Rebalancer.isPaced(state);
   }
 
   /** A target that is heard but may get no tasks is cut off, and may never end its preload. */

@@ -119,7 +119,9 @@ final class Planner {
 
   void recordHealth(ControlMessage.Heartbeat heartbeat, ClusterState state) {
     health.recordHeartbeat(heartbeat, state);
-    loads.recordSaturation(heartbeat.session(), heartbeat.health().isSaturated());
+    if (heartbeat.health().isContended() || heartbeat.health().isStarved()) {
+      loads.recordContention(heartbeat.session());
+    }
   }
 
   boolean isQuarantined(int sessionId) {

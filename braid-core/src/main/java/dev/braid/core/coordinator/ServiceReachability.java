@@ -115,7 +115,7 @@ final class ServiceReachability {
       boolean isOverloaded =
           isServiceSlow
               || session.wasRecentlyStarved(nowNanos)
-              || (session.getHealth().isSaturated()
+              || (session.getHealth().isContended()
                   && report.silence().service().kind() == ExternalService.Kind.KAFKA_BROKER);
       if (!session.getHealth().isStarved(report.silence().service().kind().getThread())
           && report.history().confirmCut(silenceNanos, isOverloaded, nowNanos)) {

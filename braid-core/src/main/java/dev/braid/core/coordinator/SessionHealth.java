@@ -113,7 +113,7 @@ final class SessionHealth {
    * stall of this worker would explain it, and so would a retransmission after other links healed.
    */
   boolean rulesOutOwnDelay(int silenceMillis, long nowNanos) {
-    return !health.isSaturated()
+    return !health.isContended()
         && nowNanos - lastGapNanos >= UNSTABLE_NANOS
         && getPeak(Symptom.THREAD_LAG) < MAX_HEALTHY_LAG_MILLIS
         && nowNanos - lastHealingNanos >= TimeUnit.MILLISECONDS.toNanos(silenceMillis);

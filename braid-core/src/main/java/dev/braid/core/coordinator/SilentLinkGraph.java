@@ -108,7 +108,7 @@ final class SilentLinkGraph {
     if (reporter.isHealing(nowNanos) || peer.isHealing(nowNanos)) {
       timeoutMillis += HEALING_EXTRA_MILLIS;
     }
-    if (!isStarved && (reporter.getHealth().isSaturated() || peer.getHealth().isSaturated())) {
+    if (!isStarved && (reporter.getHealth().isContended() || peer.getHealth().isContended())) {
       timeoutMillis += SATURATION_EXTRA_MILLIS;
     }
     if (report.isFlapping()

@@ -31,6 +31,15 @@ enum Symptom {
   /** Among this many, a source worker's handshakes alone delay its round trips, as at a start. */
   private static final int LARGE_CLUSTER_WORKER_COUNT = 128;
 
+  /**
+   * A relief stops every key of the worker for a second or more. In a large cluster, a worker that
+   * lacks CPU time must therefore delay its keys by this much, throughout {@link
+   * #CONTENDED_CONFIRMATION_MILLIS}. See journal/stolen-time.md.
+   */
+  private static final int CONTENDED_THRESHOLD_MILLIS = 1000;
+
+  private static final int CONTENDED_CONFIRMATION_MILLIS = 10_000;
+
   private final int threshold;
   private final int saturatedThreshold;
   private final int confirmationMillis;
@@ -58,6 +67,9 @@ enum Symptom {
    * be far above the recent peaks of nearly all workers.
    */
   List<SessionHealth> listOutliers(Collection<SessionHealth> sessions) {
+    if (this == STOLEN_TIME && sessions.size() >= LARGE_CLUSTER_WORKER_COUNT) {
+      return List.of();
+    }
     int median = computeMedian(sessions);
     if (this == THREAD_LAG && median > MAX_MEDIAN_LAG_MILLIS) {
       return List.of();
@@ -84,6 +96,10 @@ enum Symptom {
             session ->
                 getValue(session.getHealth())
                     >= (session.getHealth().isSaturated() ? saturatedLimit : unsaturatedLimit))
+        .filter(
+            session ->
+                !isContendedInLargeCluster(session, sessions.size())
+                    || getValue(session.getHealth()) >= CONTENDED_THRESHOLD_MILLIS)
         .toList();
   }
 
@@ -101,8 +117,18 @@ enum Symptom {
   }
 
   /** Returns for how long a worker must be an outlier. One short stall raises a value for less. */
-  long getConfirmationNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(confirmationMillis);
+  long selectConfirmationNanos(SessionHealth session, int workerCount) {
+    return TimeUnit.MILLISECONDS.toNanos(
+        isContendedInLargeCluster(session, workerCount)
+            ? CONTENDED_CONFIRMATION_MILLIS
+            : confirmationMillis);
+  }
+
+  private static boolean isContendedInLargeCluster(SessionHealth session, int workerCount) {
+    return workerCount >= LARGE_CLUSTER_WORKER_COUNT
+        && (session.getHealth().isSaturated()
+            || session.getPeak(STOLEN_TIME) >= WorkerHealth.CONTENDED_STOLEN_PERCENT
+            || session.getPeak(THREAD_LAG) >= THREAD_LAG.threshold);
   }
 
   String describeValue(WorkerHealth health) {

@@ -1,13 +1,13 @@
 package dev.braid.core.health;
 
-import dev.braid.core.placement.ClusterState;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Connects to all workers before a first source moves here. Otherwise all of that source's events
- * would wait for thousands of TLS handshakes.
+ * Connects to the peers of a task before it moves here. Otherwise its events would wait for the TLS
+ * handshakes: thousands for a source, and one with each source worker for an owner.
  */
 final class ConnectionWarmUp {
   /** That takes under half a core, and about 10 s for 2,000 workers. */
@@ -23,11 +23,10 @@ final class ConnectionWarmUp {
   private int unansweredCount;
   private long lastProbeNanos;
 
-  ConnectionWarmUp(HealthProber prober, ClusterState state, String ownAddress, long nowNanos) {
+  ConnectionWarmUp(HealthProber prober, Collection<String> addresses, long nowNanos) {
     this.prober = prober;
     lastProbeNanos = nowNanos;
-    state.listWorkerNodes().forEach(node -> unprobedAddresses.add(node.address()));
-    unprobedAddresses.remove(ownAddress);
+    unprobedAddresses.addAll(addresses);
   }
 
   void runRound(long nowNanos) {
@@ -38,6 +37,10 @@ final class ConnectionWarmUp {
       unansweredCount++;
       prober.probePeer(unprobedAddresses.remove(), () -> unansweredCount--);
     }
+  }
+
+  boolean hasAllAnswers() {
+    return unprobedAddresses.isEmpty() && unansweredCount == 0;
   }
 
   boolean isFinished(long nowNanos) {

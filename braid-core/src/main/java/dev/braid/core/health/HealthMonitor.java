@@ -5,6 +5,7 @@ import dev.braid.core.health.WorkerHealth.Admission;
 import dev.braid.core.health.WorkerHealth.SilentService;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.WorkerSession;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class HealthMonitor {
   private final LinkMonitor links;
   private final ServiceMonitor services;
   private final Quarantine quarantine;
+  private final SourceConnections sourceConnections;
   private WorkerHealth health = WorkerHealth.NORMAL;
   private @Nullable ConnectionWarmUp warmUp;
   private long warmUpExpiryNanos;
@@ -57,6 +59,7 @@ public final class HealthMonitor {
     links = new LinkMonitor(clock, network, prober, ownAddress);
     services = new ServiceMonitor(clock, prober, this::getMonitor);
     quarantine = new Quarantine(network);
+    sourceConnections = new SourceConnections(prober, ownAddress);
   }
 
   /** Returns whether the worker is excluded because it misses other workers. Safe on any thread. */
@@ -70,10 +73,27 @@ public final class HealthMonitor {
       return true;
     }
     if (warmUp == null) {
-      warmUp = new ConnectionWarmUp(prober, state, ownAddress, clock.getNanos());
+      List<String> addresses =
+          state.listWorkerNodes().stream()
+              .map(NodeInfo::address)
+              .filter(address -> !address.equals(ownAddress))
+              .toList();
+      warmUp = new ConnectionWarmUp(prober, addresses, clock.getNanos());
     }
     warmUpExpiryNanos = clock.getNanos() + WARM_UP_LIFETIME_NANOS;
     return warmUp.isFinished(clock.getNanos());
+  }
+
+  /**
+   * Connects to the workers that run sources, and returns whether all of them have answered. The
+   * connections stay open for as long as the calls are repeated.
+   */
+  public boolean pollConnectionsToSourceWorkers(ClusterState state) {
+    if (LinkMonitor.areAllNeighbors(state.getSessions().size())) {
+      return true;
+    }
+    sourceConnections.maybeStartProbes(state, clock.getNanos());
+    return sourceConnections.areAllConnected();
   }
 
   /** Sets the time after which the next round is due. */
@@ -98,6 +118,7 @@ public final class HealthMonitor {
       handleState(state, ownSession);
     }
     links.runRound(requiredSessions);
+    sourceConnections.runRound(clock.getNanos());
     if (clock.getNanos() >= warmUpExpiryNanos) {
       warmUp = null;
     } else if (warmUp != null) {

@@ -32,6 +32,9 @@ public record WorkerHealth(
     List<Integer> reachedBrokerHashes) {
   public static final int STARVED_STOLEN_PERCENT = 50;
 
+  /** Machines with this much stolen time have stalled for seconds. See journal/stolen-time.md. */
+  public static final int CONTENDED_STOLEN_PERCENT = 20;
+
   /** The health of a worker that has nothing to report. */
   public static final WorkerHealth NORMAL =
       new WorkerHealth(
@@ -99,6 +102,11 @@ public record WorkerHealth(
   /** Returns whether any thread is starved. */
   public boolean isStarved() {
     return isStarvedAtLag(getMaxLagMillis());
+  }
+
+  /** Returns whether the worker is saturated, or the hypervisor steals much of its CPU time. */
+  public boolean isContended() {
+    return isSaturated || stolenPercent >= CONTENDED_STOLEN_PERCENT;
   }
 
   public boolean probesService(ExternalService service) {

@@ -133,7 +133,7 @@ final class ClusterLoad {
   }
 
   /** A large cluster stays one while it has lost workers, up to half of the minimum. */
-  private static boolean isLargeCluster(ClusterState state) {
+  static boolean isLargeCluster(ClusterState state) {
     int workerCount = state.listActiveSessions().size();
     return Math.max(workerCount, state.getHeader().expectedWorkerCount())
             >= LARGE_CLUSTER_WORKER_COUNT
@@ -216,7 +216,7 @@ final class ClusterLoad {
         measurement,
         table.computeRelativeSpeed(measurement.speed()),
         rampFactor,
-        table.isSaturated(session.id()));
+        table.isContended(session.id()));
   }
 
   private void countExistingTask(Stage stage, TaskPlacement placement) {

@@ -6,6 +6,7 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,16 @@ public final class JobState implements JobPlacement {
   /** Returns the placements of all tasks, in the order of {@link JobTopology#listTasks}. */
   public List<TaskPlacement> listPlacements() {
     return getTopology().listTasks().stream().map(this::getPlacement).toList();
+  }
+
+  public List<TaskPlacement> listSourcePlacements() {
+    List<TaskPlacement> sources = new ArrayList<>();
+    for (int group = 0; group < getTopology().countGroups(); group++) {
+      for (int partition = 0; partition < getTopology().countSources(); partition++) {
+        sources.add(getPlacement(TaskId.ofSource(group, partition)));
+      }
+    }
+    return sources;
   }
 
   /** Returns whether the job should run and has a task without a worker. */

@@ -3,8 +3,7 @@ package dev.braid.core.placement;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +28,9 @@ public final class LoadTable {
 
   private static final long RAMP_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** Stolen time comes in bursts, so a worker counts as contended for this long after one. */
+  private static final long CONTENTION_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   /** A task's load, with the session that has measured it and that worker's speed. */
   record MeasuredTask(TaskLoad load, int session, int speed) {}
 
@@ -40,7 +42,7 @@ public final class LoadTable {
   private final IntToLongFunction measureMembershipNanos;
   private final Map<Integer, MeasuredWorker> workers = new HashMap<>();
   private final Long2ObjectOpenHashMap<MeasuredTask> tasks = new Long2ObjectOpenHashMap<>();
-  private final IntSet saturatedSessionIds = new IntOpenHashSet();
+  private final Int2LongOpenHashMap contentionEndNanosBySession = new Int2LongOpenHashMap();
 
   /** The median of the workers' speeds, or 0 if none is known. */
   private int medianSpeed;
@@ -72,19 +74,17 @@ public final class LoadTable {
     }
   }
 
-  /** Records whether the session's last heartbeat reported saturated cores. */
-  public void recordSaturation(int sessionId, boolean isSaturated) {
-    if (isSaturated) {
-      saturatedSessionIds.add(sessionId);
-    } else {
-      saturatedSessionIds.remove(sessionId);
-    }
+  /** Records that the session reports saturated cores, stolen time or a starved thread. */
+  public void recordContention(int sessionId) {
+    contentionEndNanosBySession.put(sessionId, clock.getNanos() + CONTENTION_NANOS);
   }
 
   /** Forgets the sessions and jobs that have ended. */
   public void handleStateChange(ClusterState current, StateChange change) {
     workers.keySet().removeIf(sessionId -> !current.isSessionActive(sessionId));
-    saturatedSessionIds.removeIf((int sessionId) -> !current.isSessionActive(sessionId));
+    contentionEndNanosBySession
+        .keySet()
+        .removeIf((int sessionId) -> !current.isSessionActive(sessionId));
     if (!change.removedJobs().isEmpty() || change.isSnapshot()) {
       tasks.keySet().removeIf((long key) -> current.findPlacement(key) == null);
     }
@@ -104,8 +104,9 @@ public final class LoadTable {
         <= workers.size();
   }
 
-  boolean isSaturated(int sessionId) {
-    return saturatedSessionIds.contains(sessionId);
+  /** Returns whether the session has lacked CPU time within {@link #CONTENTION_NANOS}. */
+  public boolean isContended(int sessionId) {
+    return clock.getNanos() < contentionEndNanosBySession.getOrDefault(sessionId, Long.MIN_VALUE);
   }
 
   @Nullable LoadMeasurement findWorker(int sessionId) {

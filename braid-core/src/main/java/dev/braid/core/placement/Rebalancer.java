@@ -82,8 +82,8 @@ public final class Rebalancer {
    * Returns whether batches are small and must be spaced. The workers of a large cluster have
    * little CPU time and run no warm-up, so restores that overlap would each take seconds.
    */
-  public boolean isPaced() {
-    return load.isLargeCluster();
+  public static boolean isPaced(ClusterState state) {
+    return ClusterLoad.isLargeCluster(state);
   }
 
   /** Returns whether {@code target} has its share, with the tasks that are moving to it. */
@@ -104,7 +104,7 @@ public final class Rebalancer {
     int batchSize =
         Math.min(
             maxTaskCount,
-            isPaced()
+            load.isLargeCluster()
                 ? Math.min(MAX_PACED_BATCH_SIZE, 1 + receiver.getTaskCount())
                 : Math.max(2, receiver.getTaskCount()));
     List<TaskPlacement> placements = new ArrayList<>();

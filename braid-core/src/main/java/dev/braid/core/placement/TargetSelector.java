@@ -33,11 +33,20 @@ final class TargetSelector {
   /** A task that needs this much of an event loop gains from an idle one on a saturated machine. */
   private static final double MIN_HOT_TASK_CORES = 0.05;
 
+  /** In a large cluster, a contended worker counts with this part of its spare speed. */
+  private static final double CONTENDED_SPEED_FACTOR = 0.5;
+
+  /** A worker below this multiple of the mean tasks per capacity is underloaded. */
+  private static final double UNDERLOAD_FACTOR = 0.85;
+
+  /** From this multiple on, a worker of the task's group yields to an underloaded one. */
+  private static final double SURPLUS_FACTOR = 1.1;
+
   /** Why a task leaves its worker, and the utilization above which it may not take the next one. */
   enum Cause {
     /** The worker is lost or drained, so the task must go somewhere. */
     REMOVAL(Double.MAX_VALUE),
-    /** The task is late already, and goes to a saturated worker only if no other has room. */
+    /** The task is late already, and goes to a contended worker only if no other has room. */
     IMPAIRMENT(1),
     /** The move is optional, so the target needs measured headroom. */
     OVERLOAD(0.7);
@@ -55,6 +64,11 @@ final class TargetSelector {
   // These two are by a worker's index, and are 0 for a candidate that is not among the workers.
   private final double[] restoreLimits;
   private final double[] sourceSpeedFactors;
+
+  private final double meanTasksPerCapacity;
+
+  /** In a large cluster, lost owners fill these workers, which then need no planned move. */
+  private final List<WorkerLoad> underloadedWorkers;
 
   private int nextSampleIndex;
 
@@ -76,6 +90,10 @@ final class TargetSelector {
       double limit = RESTORES_PER_WORKER * worker.computeSpareCapacity() / meanCapacity;
       restoreLimits[worker.getIndex()] = limit < 1 ? limit : Math.rint(limit);
     }
+    meanTasksPerCapacity =
+        meanTaskCount
+            / workers.stream().mapToDouble(WorkerLoad::getCapacity).average().orElseThrow();
+    underloadedWorkers = workers.stream().filter(this::isUnderloadedTarget).toList();
   }
 
   /**
@@ -88,7 +106,7 @@ final class TargetSelector {
         && workers.size() >= MIN_SAMPLED_WORKER_COUNT) {
       WorkerLoad best = compareWorkers(drawSample(stage, task), stage, task, cause);
       if (best != null
-          && isIdle(best)
+          && (isIdle(best) || isUnderloadedTarget(best))
           && best.predictUtilization(load.getCost(task)) <= LoadTable.OVERLOAD_UTILIZATION) {
         return best;
       }
@@ -96,7 +114,9 @@ final class TargetSelector {
     return compareWorkers(workers, stage, task, cause);
   }
 
-  /** Returns the workers of the task's group, and the next few of all workers. */
+  /**
+   * Returns the workers of the task's group, the underloaded ones, and the next few of all workers.
+   */
   private List<WorkerLoad> drawSample(Stage stage, TaskPlacement task) {
     List<WorkerLoad> sample = new ArrayList<>();
     for (TaskPlacement peer : stage.listGroup(task.task())) {
@@ -105,6 +125,7 @@ final class TargetSelector {
         sample.add(worker);
       }
     }
+    underloadedWorkers.stream().filter(this::isUnderloadedTarget).forEach(sample::add);
     for (int count = 0; count < SAMPLE_SIZE; count++) {
       sample.add(workers.get(nextSampleIndex));
       nextSampleIndex = (nextSampleIndex + 1) % workers.size();
@@ -114,7 +135,40 @@ final class TargetSelector {
 
   /** Returns whether the worker restores nothing, and has half of the mean spare capacity. */
   private boolean isIdle(WorkerLoad worker) {
-    return worker.getRestoreCount() == 0 && restoreLimits[worker.getIndex()] >= 1;
+    return worker.getRestoreCount() == 0
+        && restoreLimits[worker.getIndex()] >= 1
+        && !isAvoided(worker);
+  }
+
+  /**
+   * A large cluster has enough other workers for the restores that a contended or new one slows.
+   */
+  private boolean isAvoided(WorkerLoad worker) {
+    return load.isLargeCluster() && (worker.isContended() || worker.isRampingUp());
+  }
+
+  /** Returns whether the worker lacks tasks, as a replacement does, and can restore another now. */
+  private boolean isUnderloadedTarget(WorkerLoad worker) {
+    return load.isLargeCluster()
+        && worker.getTasksPerCapacity() < UNDERLOAD_FACTOR * meanTasksPerCapacity
+        && worker.getRestoreCount()
+            < Math.min(RESTORES_PER_WORKER, restoreLimits[worker.getIndex()])
+        && !isAvoided(worker);
+  }
+
+  /**
+   * Ranks a worker for an owner, with 0 as the best. The group must not slow the recovery, so it
+   * counts only on a worker that has few tasks or restores nothing else.
+   */
+  private int rankByGroup(WorkerLoad worker, Stage stage, TaskPlacement task) {
+    boolean hasGroup = stage.countTasksInGroup(worker, task.task()) > 0;
+    if (stage.getKind() == TaskKind.AGGREGATE && isUnderloadedTarget(worker)) {
+      return hasGroup ? 0 : 2;
+    }
+    if (hasGroup && isIdle(worker)) {
+      return worker.getTasksPerCapacity() < SURPLUS_FACTOR * meanTasksPerCapacity ? 1 : 3;
+    }
+    return 4;
   }
 
   private @Nullable WorkerLoad compareWorkers(
@@ -130,7 +184,7 @@ final class TargetSelector {
       int index = worker.getIndex();
       double utilization = worker.predictUtilization(cost);
       if (utilization > cause.maxUtilization
-          || (needsHeadroom && worker.isSaturated())
+          || (needsHeadroom && worker.isContended())
           || worker.getSessionId() == task.session()) {
         continue;
       }
@@ -139,21 +193,27 @@ final class TargetSelector {
       if (isAwaitedSource && !task.isAssigned()) {
         spareSpeed *= sourceSpeedFactors[index];
       }
+      if (load.isLargeCluster() && worker.isContended()) {
+        spareSpeed *= CONTENDED_SPEED_FACTOR;
+      }
       double slowness = -Math.rint(spareSpeed / SPARE_SPEED_STEP);
       double stageDensity = stage.computeTasksPerCapacity(worker);
       double rackDensity = (double) stage.countTasksInRack(worker) / load.getRackSize(worker);
       criteria[0] =
           utilization > LoadTable.OVERLOAD_UTILIZATION
               ? ClusterLoad.quantizeUtilization(utilization)
-              : cause != Cause.REMOVAL && worker.isSaturated() ? 1 : 0;
+              : cause != Cause.REMOVAL && worker.isContended() ? 1 : 0;
       // One failure must not take several of a key's partial tasks, and every recovering task
       // waits for the slowest source.
       criteria[1] = isPartial ? stageDensity : isAwaitedSource ? slowness : 0;
-      criteria[2] = isPartial ? rackDensity : 0;
-      criteria[3] = Math.floor(worker.getRestoreCount() / restoreLimits[index]);
+      criteria[2] =
+          !isPartial
+              ? 0
+              : load.isLargeCluster() && !isIdle(worker) ? Double.MAX_VALUE : rackDensity;
+      criteria[3] =
+          Math.floor(worker.getRestoreCount() / restoreLimits[index]) + (isAvoided(worker) ? 1 : 0);
       criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
-      // The group must not slow the recovery, so it counts only where the task restores alone.
-      criteria[5] = isIdle(worker) && stage.countTasksInGroup(worker, task.task()) > 0 ? 0 : 1;
+      criteria[5] = rankByGroup(worker, stage, task);
       criteria[6] = slowness;
       criteria[7] = stageDensity;
       criteria[8] = rackDensity;

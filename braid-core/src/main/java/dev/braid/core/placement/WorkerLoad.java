@@ -21,7 +21,7 @@ final class WorkerLoad {
   private final LoadMeasurement measurement;
   private final double speed;
   private final double rampFactor;
-  private final boolean isSaturated;
+  private final boolean isContended;
   private final int[] loopTaskCounts;
   private final double[] loopUtilizations;
   private double coreUtilization;
@@ -40,8 +40,8 @@ final class WorkerLoad {
       LoadMeasurement measurement,
       double speed,
       double rampFactor,
-      boolean isSaturated) {
-    this.isSaturated = isSaturated;
+      boolean isContended) {
+    this.isContended = isContended;
     this.session = session;
     this.index = index;
     this.rackIndex = rackIndex;
@@ -101,8 +101,13 @@ final class WorkerLoad {
     return restoreBytes;
   }
 
-  boolean isSaturated() {
-    return isSaturated;
+  boolean isContended() {
+    return isContended;
+  }
+
+  /** Returns whether the session is too young for its JVM to have compiled a restore's code. */
+  boolean isRampingUp() {
+    return rampFactor < 1;
   }
 
   boolean hostsSource() {

@@ -193,13 +193,12 @@ public final class WorkerAgent {
   }
 
   /**
-   * Passes on, with the next heartbeat, that a task is preloaded here. A first source also waits
-   * for connections to all workers, so repeat the call.
+   * Passes on, with the next heartbeat, that a task is preloaded here. The first source, and the
+   * first task of any other kind, also wait for connections to their peers, so repeat the call.
    */
   public void handlePreload(int jobId, TaskId task) {
-    boolean needsConnections =
-        task.kind() == TaskKind.SOURCE && session != null && !session.tasks().hasSource();
-    if (!needsConnections || health.pollConnectionsToAllWorkers(state)) {
+    Session current = session;
+    if (current == null || pollConnections(current.tasks(), task.kind())) {
       preloadedTaskKeys.add(TaskPlacement.packKey(jobId, task));
     }
   }
@@ -241,6 +240,23 @@ public final class WorkerAgent {
 
   public List<String> listCoordinatorAddresses() {
     return List.copyOf(coordinatorAddresses);
+  }
+
+  /** Returns whether this worker is connected to the peers of a task of {@code kind}. */
+  private boolean pollConnections(SessionTasks tasks, TaskKind kind) {
+    return kind == TaskKind.SOURCE
+        ? tasks.hasSource() || health.pollConnectionsToAllWorkers(state)
+        : tasks.countTasks() > 0 || health.pollConnectionsToSourceWorkers(state);
+  }
+
+  /** A worker that has joined a running job may get a lost owner at any time, without a preload. */
+  private void maybeConnectToSourceWorkers(Session current) {
+    WorkerSession stored = state.findSession(current.id());
+    if (stored != null
+        && stored.mode() == WorkerSession.Mode.NEEDS_SHARE
+        && current.tasks().countTasks() == 0) {
+      var unused = health.pollConnectionsToSourceWorkers(state);
+    }
   }
 
   private ControlMessage createCrashReport(TaskAssignment task, String cause) {
@@ -292,6 +308,7 @@ public final class WorkerAgent {
                 measuredHealth,
                 current.lease().pollStatus()));
         sendObservations(current);
+        maybeConnectToSourceWorkers(current);
       }
     }
     return nextHeartbeatNanos;

@@ -3,6 +3,10 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.store.StoredState;
+import dev.braid.core.health.WorkerThread;
+import dev.braid.core.job.TaskKind;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,6 +111,121 @@ class LargeClusterTest {
     worker.prober.delayMillis = 600;
 
     cluster.runUntil(worker.epochs::isEmpty, 10_000);
+  }
+
+  @Test
+  void replacementKeepsConnectingToTheSourceWorkersAndGetsNoOwnerWhileOneDoesNotAnswer() {
+    startJob();
+    TestWorker sourceWorker = cluster.workers.get(0);
+    TestWorker replacement = replaceWorker(findOwnersWorker(0));
+    cluster.runFor(10_000);
+    replacement.prober.probedAddresses.clear();
+    replacement.prober.unansweredAddresses.add(sourceWorker.node.address());
+
+    cluster.assertHoldsFor(70_000, replacement.epochs::isEmpty);
+
+    assertThat(replacement.prober.probedAddresses)
+        .containsAll(
+            cluster.workers.stream()
+                .filter(LargeClusterTest::hasSource)
+                .map(worker -> worker.node.address())
+                .toList());
+    replacement.prober.unansweredAddresses.clear();
+    cluster.runUntil(() -> !replacement.epochs.isEmpty(), 6000);
+  }
+
+  @Test
+  void replacementGetsNoTaskUntilTwentySecondsAfterItsLastStolenTime() {
+    startJob();
+    TestWorker replacement = replaceWorker(findOwnersWorker(0));
+    replacement.completesPreloads = false;
+    cluster.runUntil(
+        () -> replacement.preloads.values().stream().anyMatch(tasks -> !tasks.isEmpty()), 70_000);
+    replacement.prober.stolenPercent = 25;
+    cluster.runFor(1000);
+    replacement.completesPreloads = true;
+
+    cluster.assertHoldsFor(65_000, replacement.epochs::isEmpty);
+    assertThat(replacement.preloads.values()).allMatch(List::isEmpty);
+    replacement.prober.stolenPercent = 0;
+
+    cluster.assertHoldsFor(19_000, replacement.epochs::isEmpty);
+    cluster.runUntil(() -> !replacement.epochs.isEmpty(), 5000);
+  }
+
+  @Test
+  void noHealthyTaskMovesToAReplacementUntilTheFailuresEnd() {
+    startJob();
+    List<TestWorker> replacements = new ArrayList<>();
+
+    for (int round = 0; round < 4; round++) {
+      replacements.add(replaceWorker(findOwnersWorker(10 * round)));
+      List<Integer> epochs = cluster.listEpochs();
+      cluster.runFor(28_000);
+      assertThat(cluster.listEpochs()).isEqualTo(epochs);
+    }
+
+    cluster.runUntil(
+        () -> replacements.stream().allMatch(worker -> worker.epochs.size() >= 8), 60_000);
+  }
+
+  @Test
+  void contendedWorkerIsRelievedOnlyOfADelayOfASecondThatLastsTenSeconds() {
+    startJob();
+    TestWorker worker = findOwnersWorker(0);
+    List<Integer> epochs = cluster.listEpochs();
+    worker.prober.stolenPercent = 60;
+    worker.prober.lagMillis.put(WorkerThread.TASKS, 900L);
+    cluster.runFor(15_000);
+    worker.prober.lagMillis.put(WorkerThread.TASKS, 1300L);
+    cluster.runFor(6000);
+    worker.prober.lagMillis.put(WorkerThread.TASKS, 0L);
+    cluster.runFor(6000);
+    assertThat(cluster.listEpochs()).isEqualTo(epochs);
+
+    worker.prober.lagMillis.put(WorkerThread.TASKS, 1300L);
+
+    cluster.runUntil(worker.epochs::isEmpty, 14_000);
+  }
+
+  @Test
+  void workerMayStallForItsFirstTasksOfANewJobButNotLater() {
+    startJob();
+    TestWorker worker = findOwnersWorker(0);
+    worker.pauseProcess(6000);
+    cluster.runFor(12_000);
+    assertThat(cluster.listEpochs()).containsOnly(1);
+
+    worker.pauseProcess(6000);
+
+    cluster.runUntil(() -> cluster.listEpochs().contains(2), 4000);
+  }
+
+  /** Starts a job with 32 source workers, and nine owners on each other worker. */
+  private void startJob() {
+    cluster.checksEpochs = false;
+    cluster.awaitWorkers();
+    cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 32, 4 * WORKER_COUNT));
+    cluster.awaitRunningJob(10_000);
+  }
+
+  private TestWorker findOwnersWorker(int skippedCount) {
+    return cluster.workers.stream()
+        .filter(worker -> !hasSource(worker) && !worker.epochs.isEmpty())
+        .skip(skippedCount)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private TestWorker replaceWorker(TestWorker worker) {
+    cluster.killProcess(worker);
+    cluster.runFor(2000);
+    return cluster.startWorker(cluster.workers.indexOf(worker));
+  }
+
+  private static boolean hasSource(TestWorker worker) {
+    return worker.epochs.stream()
+        .anyMatch(epoch -> epoch.assignment.task().kind() == TaskKind.SOURCE);
   }
 
   private static long measureReceivedBytes(TestWorker worker, Runnable period) {

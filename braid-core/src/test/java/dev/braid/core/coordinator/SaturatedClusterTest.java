@@ -56,6 +56,20 @@ class SaturatedClusterTest extends PartialFailureFixture {
   }
 
   @Test
+  void workerWithStolenTimeSurvivesAStallAFewSecondsLater() {
+    cluster.runFor(10_000);
+    workers.get(0).prober.stolenPercent = 25;
+    cluster.runFor(1000);
+    workers.get(0).prober.stolenPercent = 0;
+    cluster.runFor(5000);
+
+    workers.get(0).pauseProcess(1500);
+    cluster.runFor(5000);
+
+    assertNothingHasMoved();
+  }
+
+  @Test
   void saturatedWorkerSurvivesRetransmissionsButNotACut() {
     List<TestWorker> group = workers.subList(0, 1);
     markSaturated(group);

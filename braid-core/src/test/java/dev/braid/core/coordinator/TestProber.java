@@ -25,6 +25,9 @@ final class TestProber implements HealthProber {
 
   final Set<String> probedAddresses = new HashSet<>();
 
+  /** The workers that do not answer this one's probes. */
+  final Set<String> unansweredAddresses = new HashSet<>();
+
   /** By address, since when each broker that the worker uses is silent, or {@link Clock#NEVER}. */
   final Map<String, Long> brokerSilenceStartNanos = new TreeMap<>();
 
@@ -56,7 +59,9 @@ final class TestProber implements HealthProber {
     peerProbeCount++;
     probedAddresses.add(address);
     TestWorker peer = cluster.network.getNewestWorker(address);
-    if (cluster.network.isConnected(worker, peer) && cluster.network.isConnected(peer, worker)) {
+    if (!unansweredAddresses.contains(address)
+        && cluster.network.isConnected(worker, peer)
+        && cluster.network.isConnected(peer, worker)) {
       peer.submitAction(
           peer.prober.getDelayNanos(), () -> worker.submitAction(getDelayNanos(), onAnswer));
     }

@@ -2,56 +2,20 @@ package dev.braid.core.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.base.runtime.Clock;
-import dev.braid.core.job.HotKeyPolicy;
-import dev.braid.core.job.InputTopic;
-import dev.braid.core.job.JobTopology;
-import dev.braid.core.job.Parallelism;
-import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
-import dev.braid.core.plan.SamplePlans;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class TaskPlacerTest {
-  private static final int SPEED = 1000;
-
-  private final Map<Integer, Double> foreignUtilizations = new HashMap<>();
-  private final Set<Integer> newSessionIds = new HashSet<>();
-  private final LoadTable loads =
-      new LoadTable(
-          new Clock() {
-            @Override
-            public long getNanos() {
-              return 0;
-            }
-
-            @Override
-            public long getWallMillis() {
-              return 0;
-            }
-          },
-          sessionId -> newSessionIds.contains(sessionId) ? 0 : Long.MAX_VALUE);
-  private ClusterState state = ClusterState.EMPTY;
-  private int sinkTaskCount = 4;
-
+class TaskPlacerTest extends PlacementFixture {
   @Test
   void everyStageIsBalancedOverWorkersAndOverTheirLoops() {
     addWorkers(4, 2, 4);
@@ -182,7 +146,7 @@ class TaskPlacerTest {
         .hasSize(4)
         .startsWith(TaskKind.SOURCE)
         .allMatch(kind -> kind == TaskKind.SOURCE || kind == TaskKind.SINK);
-    assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(TaskPlacerTest::usesKafka);
+    assertThat(rebalanceTasks(274)).hasSize(20).noneMatch(PlacementFixture::usesKafka);
   }
 
   @ParameterizedTest
@@ -342,13 +306,13 @@ class TaskPlacerTest {
     addWorkers(3, 3, 1);
     addJob(3, 60);
     IntStream.rangeClosed(1, 3).forEach(id -> reportLoad(id, SPEED, task -> id == 1 ? 0.02 : 0));
-    loads.recordSaturation(2, true);
+    loads.recordContention(2);
 
     assertThat(createPlacer().relieveWorker(1, task -> true, 4))
         .hasSize(4)
         .allMatch(move -> move.session() == 3);
 
-    loads.recordSaturation(3, true);
+    loads.recordContention(3);
     assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
   }
 
@@ -358,140 +322,5 @@ class TaskPlacerTest {
     addWorkers(240, 24, 1);
     addSourceWorkers(32);
     addJob(64, 2400);
-  }
-
-  /** Moves tasks to the session until it has its share, and returns them. */
-  private List<TaskId> rebalanceTasks(int sessionId) {
-    List<TaskId> movedTasks = new ArrayList<>();
-    List<TaskPlacement> moves;
-    do {
-      moves =
-          new Rebalancer(state, state.listActiveSessions(), loads, task -> true, 1)
-              .selectTasks(state.findSession(sessionId), task -> false, 8);
-      StateDraft draft = new StateDraft(state);
-      moves.forEach(draft::putTask);
-      moves.forEach(move -> movedTasks.add(move.task()));
-      state = draft.getState();
-    } while (!moves.isEmpty());
-    return movedTasks;
-  }
-
-  /** Each pair of a worker with owners and one of their sink tasks has packets of its own. */
-  private long countWorkerAndSinkPairs() {
-    return state.listPlacements().stream()
-        .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
-        .map(
-            task ->
-                List.of(task.session(), task.task().stage(), task.task().index() % sinkTaskCount))
-        .distinct()
-        .count();
-  }
-
-  private static boolean usesKafka(TaskId task) {
-    return task.kind() == TaskKind.SOURCE || task.kind() == TaskKind.SINK;
-  }
-
-  private TaskPlacer createPlacer() {
-    return new TaskPlacer(state, state.listActiveSessions(), loads);
-  }
-
-  private TaskPlacement findSource(int sessionId) {
-    return state.listPlacements().stream()
-        .filter(task -> task.session() == sessionId && task.task().kind() == TaskKind.SOURCE)
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private Map<Integer, Long> countRestores() {
-    return state.listPlacements().stream()
-        .filter(task -> task.epoch() > 1)
-        .collect(Collectors.groupingBy(TaskPlacement::session, Collectors.counting()));
-  }
-
-  private void reportLoad(int sessionId, int speed, ToDoubleFunction<TaskPlacement> getCores) {
-    List<TaskLoad> tasks =
-        state.listPlacements().stream()
-            .filter(task -> task.session() == sessionId)
-            .map(
-                task ->
-                    new TaskLoad(
-                        task.getKey(),
-                        task.loop(),
-                        getCores.applyAsDouble(task),
-                        getCores.applyAsDouble(task),
-                        0))
-            .toList();
-    loads.recordMeasurement(
-        sessionId,
-        new LoadMeasurement(
-            speed, 2, 1, 0, 0, foreignUtilizations.getOrDefault(sessionId, 0.0), tasks),
-        state);
-  }
-
-  private void addWorkers(int workerCount, int rackCount, int loopCount) {
-    addWorkers(workerCount, index -> "rack-" + index % rackCount, loopCount);
-  }
-
-  private void addSourceWorkers(int workerCount) {
-    addWorkers(workerCount, index -> "sources-" + index, 2);
-  }
-
-  private void addWorkers(int workerCount, IntFunction<String> getRack, int loopCount) {
-    StateDraft draft = new StateDraft(state);
-    for (int index = 0; index < workerCount; index++) {
-      NodeInfo node = new NodeInfo("worker", "address", getRack.apply(index), "url");
-      draft.addSession(new WorkerRegistration(node, loopCount, 1, index, false));
-    }
-    draft.setExpectedWorkerCount(draft.getState().listActiveSessions().size());
-    state = draft.getState();
-  }
-
-  private void addJob(int sourceCount, int aggregateCount) {
-    StateDraft draft = new StateDraft(state);
-    ResultTopic results =
-        new ResultTopic("results", Collections.nCopies(sinkTaskCount, 0L), sinkTaskCount);
-    JobTopology topology =
-        new JobTopology(
-            draft.allocateJobId(),
-            "job",
-            "job-0",
-            SamplePlans.createMainJob(),
-            Parallelism.ofAggregateCount(aggregateCount),
-            HotKeyPolicy.DEFAULT,
-            new InputTopic("input", Collections.nCopies(sourceCount, 0L)),
-            List.of(results, results));
-    draft.putJob(JobDefinition.of(topology, JobDefinition.Phase.RUNNING));
-    state = draft.getState();
-    placeTasks();
-  }
-
-  private void revokeAndPlace(Predicate<WorkerSession> isLost) {
-    StateDraft draft = new StateDraft(state);
-    draft.revokeSessions(state.getSessions().stream().filter(isLost).toList());
-    state = draft.getState();
-    placeTasks();
-  }
-
-  private void placeTasks() {
-    while (state.findJob(1).needsPlacement()) {
-      StateDraft draft = new StateDraft(state);
-      createPlacer().placeTasks(task -> !task.isAssigned(), 2048).forEach(draft::putTask);
-      state = draft.getState();
-    }
-  }
-
-  /** Counts the tasks of the first stage of {@code kind} in each group. */
-  private Map<Object, Long> countTasks(TaskKind kind, Function<TaskPlacement, Object> getGroup) {
-    return state.listPlacements().stream()
-        .filter(placement -> placement.task().kind() == kind && placement.task().stage() == 0)
-        .collect(Collectors.groupingBy(getGroup, Collectors.counting()));
-  }
-
-  private String getLoopName(TaskPlacement placement) {
-    return placement.session() + "/" + placement.loop();
-  }
-
-  private String getRack(TaskPlacement placement) {
-    return state.findSession(placement.session()).getNode().rack();
   }
 }

@@ -30,6 +30,15 @@ public final class FailureDetector {
   /** How long a worker that was revoked for its silence keeps its timeout for its next session. */
   private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /**
+   * The first tasks of a new job make a cold JVM load classes and connect to every source worker.
+   * They have published nothing, so a longer timeout delays only the job's start.
+   */
+  private static final long JOB_START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Among this many workers, a job's start is likely to find one that lacks CPU time. */
+  private static final int JOB_START_MIN_WORKER_COUNT = 128;
+
   private final Clock clock;
   private final ControlSettings settings;
   private final Map<Integer, Liveness> sessions = new LinkedHashMap<>();
@@ -63,6 +72,9 @@ public final class FailureDetector {
 
     /** Until then, a gap in its heartbeats or a lapse for lack of CPU time counts as a stall. */
     long stallEndNanos = Long.MIN_VALUE;
+
+    /** Until then, neither its silence nor a lapsed lease makes it a suspect. */
+    long jobStartEndNanos = Long.MIN_VALUE;
 
     long peerContactNanos = NO_HEARTBEAT;
     boolean isDisconnected;
@@ -125,6 +137,12 @@ public final class FailureDetector {
       TaskPlacement old = previous.findPlacement(task.getKey());
       Liveness liveness = sessions.get(task.session());
       if (liveness != null && (old == null || old.session() != task.session())) {
+        if (!liveness.hasHadTasks
+            && task.epoch() == 1
+            && !change.isSnapshot()
+            && sessions.size() >= JOB_START_MIN_WORKER_COUNT) {
+          liveness.jobStartEndNanos = clock.getNanos() + JOB_START_TIMEOUT_NANOS;
+        }
         liveness.timeout.recordNewWork();
         liveness.hasHadTasks = true;
       }
@@ -391,6 +409,7 @@ public final class FailureDetector {
   /** A session without tasks is kept, since its successor would get no lease either. */
   private boolean hasTasksWithoutLease(Liveness liveness) {
     return liveness.hasHadTasks
+        && clock.getNanos() >= liveness.jobStartEndNanos
         && lapses.measureLapseNanos(liveness.session.id()) >= getReconnectTimeoutNanos();
   }
 
@@ -416,10 +435,12 @@ public final class FailureDetector {
   }
 
   private long computeSuspicionNanos(Liveness liveness) {
-    return liveness.lastHeartbeatNanos
-        + intervalExtensionNanos
-        + liveness.timeout.getNanos()
-        + (stalledNanos - liveness.stalledNanosAtHeartbeat);
+    return Math.max(
+        liveness.jobStartEndNanos,
+        liveness.lastHeartbeatNanos
+            + intervalExtensionNanos
+            + liveness.timeout.getNanos()
+            + (stalledNanos - liveness.stalledNanosAtHeartbeat));
   }
 
   private void recordGap(Liveness liveness, long arrivalNanos) {

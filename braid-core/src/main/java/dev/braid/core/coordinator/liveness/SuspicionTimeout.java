@@ -24,6 +24,7 @@ final class SuspicionTimeout {
   private boolean hasNewWork;
   private long newWorkEndNanos = Long.MIN_VALUE;
   private long starvationEndNanos = Long.MIN_VALUE;
+  private long stolenTimeEndNanos = Long.MIN_VALUE;
   private boolean lacksCpuTime;
   private long timeoutNanos;
 
@@ -36,7 +37,7 @@ final class SuspicionTimeout {
     return timeoutNanos;
   }
 
-  /** Returns whether the worker is saturated, or has lately been starved. */
+  /** Returns whether the worker is contended, or has lately been starved. */
   boolean lacksCpuTime() {
     return lacksCpuTime;
   }
@@ -63,11 +64,16 @@ final class SuspicionTimeout {
     if (health.isStarved()) {
       starvationEndNanos = now + EXTENSION_NANOS;
     }
-    lacksCpuTime = health.isSaturated() || now < starvationEndNanos;
+    if (health.isContended() && !health.isSaturated()) {
+      // The worker's own flag for saturation lasts 5 s, but its stolen time covers only 1 s.
+      stolenTimeEndNanos = now + EXTENSION_NANOS;
+    }
+    boolean isContended = health.isSaturated() || now < stolenTimeEndNanos;
+    lacksCpuTime = isContended || now < starvationEndNanos;
     long excessNanos =
         Math.max(0, computePeakGapNanos(now) - 2 * settings.heartbeatIntervalNanos());
     timeoutNanos = settings.getMinSuspicionTimeoutNanos() + GAP_FACTOR * excessNanos;
-    if (now < newWorkEndNanos || health.isSaturated()) {
+    if (now < newWorkEndNanos || isContended) {
       timeoutNanos = Math.max(timeoutNanos, settings.suspicionTimeoutNanos());
     }
     if (now < starvationEndNanos || timeoutNanos > settings.getMaxSuspicionTimeoutNanos()) {
