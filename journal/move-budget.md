@@ -27,7 +27,7 @@ That left every replacement in a large cluster empty for ten minutes, since no w
 place for a restore. So a replacement now gets its share once it has been a member for the delay. The price is one planned move for each lost task, which the first choice had avoided.
 
 Those moves must pause no key for 2 s. A real replacement with a third of a core, and so without a warm-up, got 24 tasks in batches that doubled. The first two paused for 1.0 s and the next two for 0.3 s,
-but batches of eight overlapped and took up to 1.9 s. Large clusters therefore move one task, and then two every 2 s. That pace has run only in simulated time. It limits a large cluster to 8 moves a second.
+but batches of eight overlapped and took up to 1.9 s. Large clusters therefore move one task, and then two every 2 s. That pace has run only in simulated time. It limits a large cluster to 8 moves a second. [Stolen time](stolen-time.md) later made those moves too slow, and large clusters went back to the first choice.
 
 ## Figures
 

@@ -242,7 +242,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - **Cancelling a job of 5,002 tasks [overloads the store](two-hundred-seventy-two-workers.md#seeding-failed),** since all tasks write their final checkpoints and backups at once. `scale-run seed` needs that cancellation, and fails.
-- A planned move to a worker on a saturated machine stopped two owners for up to 8 s. The first events of a load took up to 3.9 s on such machines, which were then relieved.
+- The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
+- While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
 - A killed broker delayed rows in the topic by up to 11.9 s, and sinks needed 20 s more to become fresh.
 - About a minute after a job's start, the store gets 3 to 4 times its usual requests for 15 s.
 - The check of `scale-run` has run with 272 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.

@@ -86,6 +86,11 @@ final class HealthTracker {
     return verdict.impairedSessions();
   }
 
+  /** Returns the sessions whose tasks should leave if they wait for the object store. */
+  Set<Integer> getStoreCutSessions() {
+    return verdict.storeCutSessions();
+  }
+
   /**
    * Returns whether the {@code suspected} sessions are a minority that other workers cannot reach
    * either, while those have CPU time. Their silence is then a partition, and not overload.

@@ -12,12 +12,14 @@ import java.util.TreeSet;
  * @param revocationCauses the sessions to revoke, each with a cause for the log
  * @param excludedSessions the sessions that should get no tasks
  * @param impairedSessions the sessions that should hand their tasks over
+ * @param storeCutSessions the sessions without the object store that keep their publishing tasks
  */
 record HealthVerdict(
     Map<Integer, String> revocationCauses,
     Set<Integer> excludedSessions,
-    Set<Integer> impairedSessions) {
+    Set<Integer> impairedSessions,
+    Set<Integer> storeCutSessions) {
   HealthVerdict() {
-    this(new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+    this(new TreeMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
   }
 }

@@ -86,6 +86,7 @@ final class MovePlanner {
 
   private final Map<Long, Long> coolDownEndNanosByTask = new HashMap<>();
   private Set<Integer> impairedSessionIds = Set.of();
+  private Set<Integer> storeCutSessionIds = Set.of();
   private long lastRevocationNanos = Clock.NEVER;
   private boolean hasChurn;
   private long nextPlanningNanos;
@@ -180,11 +181,13 @@ final class MovePlanner {
    * @param listCandidates returns who may get tasks
    * @param newImpairedSessionIds the workers whose tasks are to leave at once, all together and
    *     without a preload
+   * @param newStoreCutSessionIds the workers of which only the recovering tasks are to leave
    */
   void editDraft(
       StateDraft draft,
       Function<ClusterState, List<WorkerSession>> listCandidates,
-      Set<Integer> newImpairedSessionIds) {
+      Set<Integer> newImpairedSessionIds,
+      Set<Integer> newStoreCutSessionIds) {
     if (clock.getNanos() - lastRoundNanos > MAX_ROUND_GAP_NANOS) {
       suspensionEndNanos = clock.getNanos() + delayNanos;
     }
@@ -197,6 +200,7 @@ final class MovePlanner {
       impairedSessionIds = new TreeSet<>(newImpairedSessionIds);
       nextPlanningNanos = 0;
     }
+    storeCutSessionIds = newStoreCutSessionIds;
     ClusterState state = draft.getState();
     List<JobState> jobs = state.getJobs().stream().filter(JobState::isRunning).toList();
     TaskDependencies dependencies = new TaskDependencies(state, detector, reports, isExiting);
@@ -311,6 +315,18 @@ final class MovePlanner {
                           && round.dependencies().canLeaveImpairedWorker(task),
                   MAX_URGENT_MOVES_PER_CHANGE),
           Successor.Phase.HANDOVER);
+    }
+    if (!storeCutSessionIds.isEmpty() && round.draft().isEmpty()) {
+      // Such a task has nothing to hand over, and could store no checkpoint.
+      round.startMoves(
+          new TaskPlacer(round.state(), round.candidates(), loads)
+              .moveTasks(
+                  task ->
+                      storeCutSessionIds.contains(task.session())
+                          && !task.isMoving()
+                          && round.dependencies().isRecoveringState(task),
+                  MAX_URGENT_MOVES_PER_CHANGE),
+          Successor.Phase.FORCED_STOP);
     }
   }
 

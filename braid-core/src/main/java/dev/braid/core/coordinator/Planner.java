@@ -165,7 +165,8 @@ final class Planner {
     starts.editDraft(draft, rank == 0);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
-      moves.editDraft(draft, tasks::listCandidates, health.getImpairedSessions());
+      moves.editDraft(
+          draft, tasks::listCandidates, health.getImpairedSessions(), health.getStoreCutSessions());
     }
     return hasOwnEdits || scheduler.shouldWrite(rank, draft, state.getVersion());
   }

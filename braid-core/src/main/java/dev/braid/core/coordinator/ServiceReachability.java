@@ -20,6 +20,12 @@ import java.util.concurrent.TimeUnit;
  * outage of the service itself cuts off no worker, because moving tasks would not help.
  */
 final class ServiceReachability {
+  /**
+   * Several workers that miss the store probably share one of its servers. Their tasks publish
+   * without it, and would need the store to restart elsewhere, so they stay for this long.
+   */
+  private static final long SHARED_STORE_CUT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final Map<ReportKey, SilenceHistory> histories = new HashMap<>();
 
   private record ReportKey(int session, ExternalService service) {}
@@ -50,9 +56,12 @@ final class ServiceReachability {
                   sessions.values().stream()
                       .filter(session -> session.getHealth().probesService(service))
                       .count();
-              boolean isServiceSlow = 2 * countRecentSilences(service, nowNanos) > probingCount;
-              revokeDependentSessions(
-                  verdict, state, service, confirmCuts(reports, isServiceSlow, nowNanos));
+              long silenceCount = countRecentSilences(service, nowNanos);
+              Set<Integer> cutOff = confirmCuts(reports, 2 * silenceCount > probingCount, nowNanos);
+              if (service.equals(ExternalService.OBJECT_STORE) && silenceCount > 1) {
+                deferRevocations(verdict, reports, cutOff);
+              }
+              revokeDependentSessions(verdict, state, service, cutOff);
             });
   }
 
@@ -123,6 +132,17 @@ final class ServiceReachability {
       }
     }
     return cutOff;
+  }
+
+  /** Takes the sessions that may keep their publishing tasks out of {@code cutOff}. */
+  private static void deferRevocations(
+      HealthVerdict verdict, List<Report> storeReports, Set<Integer> cutOff) {
+    for (Report report : storeReports) {
+      if (report.silence().getSilenceNanos() < SHARED_STORE_CUT_TIMEOUT_NANOS
+          && cutOff.remove(report.session().id)) {
+        verdict.storeCutSessions().add(report.session().id);
+      }
+    }
   }
 
   /** Revokes those of the {@code cutOff} sessions that have a task which needs {@code service}. */

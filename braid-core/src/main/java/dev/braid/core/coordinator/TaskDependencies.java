@@ -87,6 +87,14 @@ final class TaskDependencies {
     return report != null && report.state() == TaskState.FAILED;
   }
 
+  /** Returns whether the task has state, and its current epoch has not published yet. */
+  boolean isRecoveringState(TaskPlacement task) {
+    TaskReport report = reports.findReport(task);
+    return task.task().kind() != TaskKind.SINK
+        && report != null
+        && (report.state() == TaskState.RESTORING || report.state() == TaskState.CATCHING_UP);
+  }
+
   /** Returns whether the task, or one that it depends on, is down for an unknown time. */
   boolean isBlocked(TaskPlacement task) {
     return getAvailability(task).compareTo(Availability.DOWN) >= 0

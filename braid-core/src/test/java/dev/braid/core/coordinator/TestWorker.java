@@ -62,6 +62,9 @@ final class TestWorker extends TestProcess {
   /** Whether a task stops when it is asked to hand over, and not only when it is withdrawn. */
   boolean completesHandovers = true;
 
+  /** Whether a new epoch stays {@code RESTORING} although it is fenced. */
+  boolean stallsRestores;
+
   private final Set<List<Object>> startedEpochs = new HashSet<>();
 
   static final class Epoch {
@@ -157,7 +160,10 @@ final class TestWorker extends TestProcess {
             .as("a fence is never taken back")
             .isTrue();
         epoch.assignment = task;
-        reportState(task, task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING, null);
+        reportState(
+            task,
+            task.isFenced() && !stallsRestores ? TaskState.RUNNING : TaskState.RESTORING,
+            null);
       }
     }
     assigned.forEach(
@@ -165,7 +171,10 @@ final class TestWorker extends TestProcess {
           if (startedEpochs.add(identity)) {
             cluster.recordEpochStart(identity);
             epochs.add(new Epoch(loop, assignment.lease(), task));
-            reportState(task, task.isFenced() ? TaskState.RUNNING : TaskState.RESTORING, null);
+            reportState(
+                task,
+                task.isFenced() && !stallsRestores ? TaskState.RUNNING : TaskState.RESTORING,
+                null);
           }
         });
   }

@@ -77,6 +77,7 @@ final class NodeRuntime {
   final Watchdog watchdog;
   private final SocketAcceptor httpAcceptor;
   private final String httpAddress;
+  private volatile long lastStoreSuccessNanos = Long.MIN_VALUE;
   private volatile Supplier<ClusterState> knownState = () -> ClusterState.EMPTY;
 
   /** Locks the data directory and binds both ports. All that it opens joins {@code resources}. */
@@ -115,7 +116,7 @@ final class NodeRuntime {
                     () -> knownState.get()),
                 STORE_TIMEOUT,
                 FatalErrors.createThreadFactory(options.id() + "-store"),
-                metrics::countObjectStoreRequest));
+                this::recordStoreRequest));
     networkLoop = startLoop("network");
     nodeAcceptor =
         SocketAcceptor.bind(networkLoop, options.nodeAddress().resolveBindAddress(tls != null));
@@ -218,5 +219,16 @@ final class NodeRuntime {
     NodeRoutes.warmUp(client, info);
     LOG.info("{} serves nodes at {} and HTTP at {}", info.id(), info.address(), info.url());
     return new RunningNode(info, isReady, exit, resources);
+  }
+
+  boolean hasStoreAnsweredWithin(Duration duration) {
+    return lastStoreSuccessNanos > SystemClock.INSTANCE.getNanos() - duration.toNanos();
+  }
+
+  private void recordStoreRequest(String operation, boolean isSuccess) {
+    metrics.countObjectStoreRequest(operation, isSuccess);
+    if (isSuccess) {
+      lastStoreSuccessNanos = SystemClock.INSTANCE.getNanos();
+    }
   }
 }

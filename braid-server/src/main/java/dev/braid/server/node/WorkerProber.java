@@ -8,6 +8,7 @@ import dev.braid.server.runtime.CpuContentionMeter;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.transport.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -23,10 +24,17 @@ record WorkerProber(
     KafkaConnectors kafka,
     CpuContentionMeter contention)
     implements HealthProber {
+  /**
+   * A request that has just succeeded replaces the probe, of which 2,000 workers send 200 a second.
+   */
+  private static final Duration MAX_STORE_ANSWER_AGE = Duration.ofSeconds(5);
+
   @Override
   public void probeService(ExternalService service, Runnable onAnswer) {
     if (service.kind() == ExternalService.Kind.KAFKA) {
       kafka.probeBrokers(service.address(), () -> heartbeatLoop.execute(onAnswer));
+    } else if (runtime.hasStoreAnsweredWithin(MAX_STORE_ANSWER_AGE)) {
+      heartbeatLoop.execute(onAnswer);
     } else {
       HealthProber.probeStore(runtime.objectStore.bindToLoop(heartbeatLoop), onAnswer);
     }
