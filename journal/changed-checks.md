@@ -453,3 +453,7 @@ A task that fails for good between two of those listings would be missed, as one
 
 `BusyCoordinatorTest.controlThreadsThatHangEndTheGrants` expected all leases to have ended 2 s into a hang of the control threads. A [recent read](slow-state-writes.md#long-steps) now permits grants for 2.85 s,
 so it expects that after 3.75 s, and then for as long as before.
+## The store budget
+
+- `CheckpointScheduleTest` expects the [lower budgets](store-budget.md): 600 checkpoints a second in place of 750, with proportional bounds, and 200 for early rounds. Its cases are otherwise the same.
+- `ScaleRunIT` expects one event fewer, because seeding no longer sends one.

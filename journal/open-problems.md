@@ -241,15 +241,14 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
-- **Cancelling a job of 5,002 tasks [overloads the store](two-hundred-seventy-two-workers.md#seeding-failed),** since all tasks write their final checkpoints and backups at once. `scale-run seed` needs that cancellation, and fails.
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
 - A killed broker delayed rows in the topic by up to 11.9 s, and sinks needed 20 s more to become fresh.
-- About a minute after a job's start, the store gets 3 to 4 times its usual requests for 15 s.
 - The check of `scale-run` has run with 272 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
-- A start of 40,000 tasks exceeds one S3 prefix's reads. A commit takes several [replication rounds](sink-bursts.md), and `client.rack` is [not supported](follower-fetches.md).
+- The [store budget](store-budget.md#what-remains) does not limit the requests of a resumed job's downloads.
+- A commit takes several [replication rounds](sink-bursts.md), and `client.rack` is [not supported](follower-fetches.md).
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security

@@ -8,8 +8,8 @@ import java.util.function.UnaryOperator;
  * @param prefix the prefix of the backup's objects, ending with a slash
  * @param refreshCount the number of refreshes in each {@link
  *     dev.braid.state.store.StoreSettings#backupIntervalNanos}; with 0, only requests cause one
- * @param firstSpreadNanos the least time over which the job spreads its tasks' first backups, up to
- *     the period of the refreshes
+ * @param spreadNanos the least time over which the job spreads one backup, listing or verification
+ *     of each of its tasks, or 0 for a small job
  * @param fallback what the store restores if no checkpoint is readable
  * @param summarizeMetadata reduces a checkpoint's metadata to what the manifest holds. It runs on
  *     any thread.
@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 public record BackupSpecification(
     String prefix,
     int refreshCount,
-    long firstSpreadNanos,
+    long spreadNanos,
     Fallback fallback,
     UnaryOperator<byte[]> summarizeMetadata) {
   public BackupSpecification(String prefix, int refreshCount, Fallback fallback) {

@@ -139,6 +139,11 @@ public interface TaskStore {
     return getPendingBytes() == 0;
   }
 
+  /**
+   * Returns whether this worker's last small write took long, so that optional ones should wait.
+   */
+  boolean isObjectStoreSlow();
+
   /** Returns the size of the current runs, which a successor would have to download. */
   long getStateBytes();
 

@@ -48,6 +48,9 @@ public final class CancelCommand implements Runnable {
   /** The last problems that the job has reported. A cancelled job reports none. */
   private List<String> problemMessages = List.of();
 
+  /** Whether the last status has shown the cancellation. */
+  private boolean hasBegun;
+
   @Override
   public void run() {
     JsonNode response = cancelJob(clientOptions.openClient());
@@ -105,9 +108,17 @@ public final class CancelCommand implements Runnable {
     }
   }
 
+  /** A status that times out under the cancellation's load does not end the command. */
   private boolean isCancelling(BraidClient client) {
-    return List.of("cancelling", "cancelled")
-        .contains(requestStatus(client).path("state").asText());
+    try {
+      hasBegun =
+          List.of("cancelling", "cancelled").contains(requestStatus(client).path("state").asText());
+    } catch (ApiException e) {
+      if (!hasBegun || e.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE) {
+        throw e;
+      }
+    }
+    return hasBegun;
   }
 
   private JsonNode requestStatus(BraidClient client) {

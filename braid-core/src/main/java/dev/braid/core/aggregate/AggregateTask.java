@@ -278,7 +278,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public FinalCheckpoint prepareFinalCheckpoint() {
     FinalCheckpoint progress = deltas.prepareFinalCheckpoint();
-    stopNanos = isPublishingAllKeys() ? Math.min(stopNanos, context.getNanos()) : Clock.NEVER;
+    // The wait for a permit does not count toward the sinks' timeout.
+    boolean isStopping =
+        isPublishingAllKeys()
+            && (progress == FinalCheckpoint.COMPLETE || context.areFinalWritesPermitted());
+    stopNanos = isStopping ? Math.min(stopNanos, context.getNanos()) : Clock.NEVER;
     for (SinkOutput output : outputs) {
       output.setCheckRequired(progress == FinalCheckpoint.COMPLETE);
     }

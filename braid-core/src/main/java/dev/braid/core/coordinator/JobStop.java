@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +132,7 @@ final class JobStop {
   /** Names what the stop waits for, or returns nothing if waiting cannot improve its outcome. */
   Optional<String> describeAwaitedStep() {
     return findUnsavedTask()
-        .map(task -> "the final checkpoint of " + getName(task))
+        .map(task -> "the final checkpoint of " + getName(task) + describeOtherUnsavedTasks())
         .or(
             () ->
                 findAligningSource()
@@ -202,15 +203,23 @@ final class JobStop {
   }
 
   /** A sink has no state: the owners' checkpoints hold the keys that it has not confirmed (R10). */
-  private Optional<TaskPlacement> findUnsavedTask() {
+  private Stream<TaskPlacement> streamUnsavedTasks() {
     FinalCheckpoint required = hasLostState ? FinalCheckpoint.SAVED : FinalCheckpoint.COMPLETE;
     return tasks.stream()
         .filter(task -> task.task().kind() != TaskKind.SINK && !hasFailed(task))
         .filter(
             task ->
                 getProgress(task).checkpoint().compareTo(required) < 0
-                    || isAheadOfSourceReports(task))
-        .min(Comparator.comparing(task -> getProgress(task).checkpoint()));
+                    || isAheadOfSourceReports(task));
+  }
+
+  private Optional<TaskPlacement> findUnsavedTask() {
+    return streamUnsavedTasks().min(Comparator.comparing(task -> getProgress(task).checkpoint()));
+  }
+
+  private String describeOtherUnsavedTasks() {
+    long otherCount = streamUnsavedTasks().count() - 1;
+    return otherCount > 1 ? " and " + otherCount + " other tasks" : "";
   }
 
   private Optional<TaskPlacement> findDeliveringOwner() {

@@ -3,14 +3,23 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.coordinator.liveness.FailureDetector;
+import dev.braid.core.coordinator.report.ReportTable;
+import dev.braid.core.host.TaskReport;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.placement.ClusterState;
+import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateChange;
+import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the rate at which tasks get their first epoch. Every worker receives every placement, on
- * the connection that carries its grants. Recoveries are not limited.
+ * Limits the rate at which the tasks of a new or resumed job are placed. Every worker receives
+ * every placement, on the connection that carries its grants, and every task reads the store.
+ * Recoveries are not limited. See journal/store-budget.md.
  */
 final class StartPacer {
   /** Tasks times workers in one change, and so 2,000 tasks at 2,000 workers. */
@@ -22,35 +31,78 @@ final class StartPacer {
   /** A smaller change is sent before the next one can be stored. */
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A new task lists its prefix and reads its backup's manifest: 5,000 reads a second. */
+  private static final long NANOS_PER_NEW_TASK = 400_000;
+
+  /** A resumed task also reads its checkpoint, and then downloads its runs. */
+  private static final long NANOS_PER_RESUMED_TASK = 700_000;
+
+  /** The reads of a smaller change are no burden for a store. */
+  private static final int MIN_PACED_TASK_COUNT = 1000;
+
+  /** A start continues at this pace even if its tasks cannot load. */
+  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Clock clock;
+  private final ReportTable reports;
+
+  /** The jobs that have tasks without a worker ever since their resumption. */
+  private final Set<Integer> resumingJobIds = new TreeSet<>();
+
+  /** The last large change's tasks, until half of them have loaded their checkpoints. */
+  private List<TaskPlacement> loadingTasks = List.of();
+
+  private long loadDeadlineNanos;
+  private long nextReadNanos = Long.MIN_VALUE;
   private final ControlSettings settings;
   private final FailureDetector detector;
   private long nextStartNanos = Long.MIN_VALUE;
   private long lapseStartNanos = Clock.NEVER;
 
-  StartPacer(Clock clock, ControlSettings settings, FailureDetector detector) {
+  StartPacer(Clock clock, ControlSettings settings, FailureDetector detector, ReportTable reports) {
     this.clock = clock;
+    this.reports = reports;
     this.settings = settings;
     this.detector = detector;
   }
 
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
-    long startedTaskCount =
-        change.tasks().stream()
-            .filter(task -> task.epoch() == 1)
-            .map(task -> previous.findPlacement(task.getKey()))
-            .filter(earlier -> earlier == null || earlier.epoch() == 0)
-            .count();
-    long delayNanos = startedTaskCount * current.getSessions().size() * NANOS_PER_DELIVERY;
-    if (!change.isSnapshot() && delayNanos >= MIN_DELAY_NANOS) {
-      nextStartNanos = clock.getNanos() + delayNanos;
+    List<TaskPlacement> startedTasks =
+        change.isSnapshot()
+            ? List.of()
+            : change.tasks().stream()
+                .filter(task -> task.isAssigned() && wasWaitingForStart(previous, task))
+                .toList();
+    updateResumingJobs(previous, current);
+    long nowNanos = clock.getNanos();
+    long delayNanos =
+        (long) startedTasks.size() * current.getSessions().size() * NANOS_PER_DELIVERY;
+    if (delayNanos >= MIN_DELAY_NANOS) {
+      nextStartNanos = nowNanos + delayNanos;
       lapseStartNanos = Clock.NEVER;
+    }
+    if (startedTasks.size() >= MIN_PACED_TASK_COUNT) {
+      long readNanos =
+          startedTasks.stream()
+              .mapToLong(task -> task.epoch() == 1 ? NANOS_PER_NEW_TASK : NANOS_PER_RESUMED_TASK)
+              .sum();
+      // The time that the change took to be planned and stored counts, up to half of the delay.
+      nextReadNanos = Math.max(nextReadNanos, nowNanos - readNanos / 2) + readNanos;
+      loadingTasks = startedTasks;
+      loadDeadlineNanos = nowNanos + LOAD_TIMEOUT_NANOS;
     }
   }
 
-  /** Returns how many tasks may get their first epoch now. */
+  /** Returns whether {@code task}, which has no worker, is subject to the limit. */
+  boolean isStarting(TaskPlacement task) {
+    return task.epoch() == 0 || resumingJobIds.contains(task.jobId());
+  }
+
+  /** Returns how many tasks may start now. */
   int computeStartLimit(ClusterState state) {
-    return clock.getNanos() < nextStartNanos || isWaitingForLeases(state)
+    return clock.getNanos() < Math.max(nextStartNanos, nextReadNanos)
+            || isWaitingForLoads()
+            || isWaitingForLeases(state)
         ? 0
         : MAX_DELIVERIES_PER_CHANGE / Math.max(1, state.getSessions().size());
   }
@@ -58,6 +110,42 @@ final class StartPacer {
   /** Returns whether the last {@link #computeStartLimit} has found that many leases have lapsed. */
   boolean hasManyLapses() {
     return lapseStartNanos != Clock.NEVER;
+  }
+
+  private boolean wasWaitingForStart(ClusterState previous, TaskPlacement task) {
+    TaskPlacement earlier = previous.findPlacement(task.getKey());
+    return earlier == null || (!earlier.isAssigned() && isStarting(earlier));
+  }
+
+  /** A job that fits one change needs no pace. */
+  private void updateResumingJobs(ClusterState previous, ClusterState current) {
+    for (JobState job : current.getJobs()) {
+      JobState earlier = previous.findJob(job.getId());
+      if (earlier != null
+          && !earlier.isRunning()
+          && job.getTopology().countTasks() >= MIN_PACED_TASK_COUNT) {
+        resumingJobIds.add(job.getId());
+      }
+    }
+    resumingJobIds.removeIf(
+        id -> {
+          JobState job = current.findJob(id);
+          return job == null || !job.needsPlacement();
+        });
+  }
+
+  /** A slow store so gets fewer reads. */
+  private boolean isWaitingForLoads() {
+    if (clock.getNanos() >= loadDeadlineNanos
+        || 2 * loadingTasks.stream().filter(this::isLoading).count() <= loadingTasks.size()) {
+      loadingTasks = List.of();
+    }
+    return !loadingTasks.isEmpty();
+  }
+
+  private boolean isLoading(TaskPlacement task) {
+    TaskReport report = reports.findReport(task);
+    return report == null || report.state() == TaskState.RESTORING;
   }
 
   /** While many leases have lapsed, the few other workers would get all tasks, and keep them. */

@@ -62,7 +62,7 @@ final class TaskPlanner {
     this.health = health;
     this.reports = reports;
     this.loads = loads;
-    starts = new StartPacer(clock, settings, detector);
+    starts = new StartPacer(clock, settings, detector, reports);
   }
 
   void handleStateChange(ClusterState previous, ClusterState current, StateChange change) {
@@ -185,7 +185,7 @@ final class TaskPlanner {
             task ->
                 !task.isAssigned()
                     && !isDeferred.test(task)
-                    && (task.epoch() > 0 || startCount[0]++ < startLimit),
+                    && (!starts.isStarting(task) || startCount[0]++ < startLimit),
             MAX_TASKS_PER_CHANGE)
         .forEach(draft::putTask);
   }
@@ -200,7 +200,7 @@ final class TaskPlanner {
         state.getJobs().stream()
             .filter(JobState::needsPlacement)
             .flatMap(job -> job.listPlacements().stream())
-            .anyMatch(task -> !task.isAssigned() && task.epoch() > 0);
+            .anyMatch(task -> !task.isAssigned() && !starts.isStarting(task));
     if (draft.isEmpty() && !hasTask) {
       recoveredVersion = state.getVersion();
     }

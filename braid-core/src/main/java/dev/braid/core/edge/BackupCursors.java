@@ -95,7 +95,9 @@ final class BackupCursors {
         .allMatch(partition -> getCursor(partition) == cursors.get(partition))) {
       return true;
     }
-    backup.requestBackup();
+    if (context.areFinalWritesPermitted()) {
+      backup.requestBackup();
+    }
     return false;
   }
 

@@ -411,7 +411,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   public Urgency getUrgency() {
     if (isStopping && !cursors.areRetained()) {
-      return Urgency.IMMEDIATE;
+      return context.areFinalWritesPermitted() ? Urgency.IMMEDIATE : Urgency.NONE;
     }
     if (hasUnsavedHaltedPartition()) {
       return Urgency.BY_VOLUME;

@@ -2,10 +2,12 @@ package dev.braid.core.host;
 
 import dev.braid.base.runtime.Clock;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.random.RandomGenerator;
 
 /** The tasks of one job on one event loop. */
 final class JobRunners {
   private final Clock clock;
+  private final FinalWritePacer finalWrites;
   private final Long2ObjectLinkedOpenHashMap<TaskRunner> runners =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -22,8 +24,13 @@ final class JobRunners {
 
   private long recoverySliceEndNanos;
 
-  JobRunners(Clock clock) {
+  JobRunners(Clock clock, RandomGenerator random) {
     this.clock = clock;
+    this.finalWrites = new FinalWritePacer(random);
+  }
+
+  FinalWritePacer getFinalWrites() {
+    return finalWrites;
   }
 
   void addRunner(long key, TaskRunner runner) {
@@ -62,7 +69,7 @@ final class JobRunners {
       deadline = Math.min(deadline, stepRecoveringTasks(recoveringRunners, limitNanos, hasLease));
       recoverySliceEndNanos = clock.getNanos();
     }
-    return deadline;
+    return Math.min(deadline, finalWrites.grantPermits(clock.getNanos(), runners.size()));
   }
 
   private long stepRecoveringTasks(

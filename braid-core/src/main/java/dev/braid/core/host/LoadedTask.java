@@ -16,6 +16,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.metadata.BackupMetadata;
 import dev.braid.core.sink.SinkTask;
 import dev.braid.core.source.SourceTask;
+import dev.braid.core.task.CheckpointBudget;
 import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
@@ -38,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadedTask {
   /** A source's state is small, and its partition waits while a restored source reads again. */
   private static final int SOURCE_BACKUPS_PER_INTERVAL = 10;
-
-  /** A first backup takes about eight requests, as many as a task makes in 100 s otherwise. */
-  private static final long NANOS_PER_FIRST_BACKUP = 40_000_000;
 
   private final HostEnvironment environment;
   private final TaskContext context;
@@ -201,6 +199,10 @@ final class LoadedTask {
     return store == null || task == null ? Optional.empty() : Optional.of(store.getBackup());
   }
 
+  void setFinalWritesPermitted(boolean isPermitted) {
+    context.setFinalWritesPermitted(isPermitted);
+  }
+
   void handleMessage(Message message) {
     if (task != null) {
       task.handleMessage(message);
@@ -327,7 +329,9 @@ final class LoadedTask {
         new BackupSpecification(
             topology.getBackupPrefix(id),
             id.kind() == TaskKind.SOURCE ? SOURCE_BACKUPS_PER_INTERVAL : 1,
-            id.kind() == TaskKind.SOURCE ? 0 : NANOS_PER_FIRST_BACKUP * topology.countTasks(),
+            id.kind() == TaskKind.SOURCE
+                ? 0
+                : CheckpointBudget.computeMaintenanceSpreadNanos(topology),
             fallback,
             metadata -> BackupMetadata.summarizeMetadata(metadata, topology, id)));
   }

@@ -138,7 +138,12 @@ public final class TaskHost {
         runners.put(
             key,
             new TaskRunner(
-                environment, services, assignment.lease(), task, jobs.get(task.jobId())));
+                environment,
+                services,
+                assignment.lease(),
+                getJobRunners(key).getFinalWrites(),
+                task,
+                jobs.get(task.jobId())));
         getJobRunners(key).addRunner(key, runners.get(key));
         EarlyLoad early = earlyLoads.findLoad(task, jobs.get(task.jobId()));
         if (early != null) {
@@ -270,7 +275,8 @@ public final class TaskHost {
   }
 
   private JobRunners getJobRunners(long key) {
-    return scheduler.findOrAddJob((int) (key >>> 32), () -> new JobRunners(environment.clock()));
+    return scheduler.findOrAddJob(
+        (int) (key >>> 32), () -> new JobRunners(environment.clock(), environment.random()));
   }
 
   private void stopTask(long key) {

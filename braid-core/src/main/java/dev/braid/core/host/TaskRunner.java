@@ -45,6 +45,8 @@ final class TaskRunner {
   private final HostEnvironment environment;
   private final LoopServices services;
   private final Lease lease;
+  private final FinalWritePacer finalWrites;
+  private final Runnable stepRequester = this::requestStep;
   private final TaskExecutors.TaskExecutor executor;
   private final ReplayRunner replays;
 
@@ -77,11 +79,13 @@ final class TaskRunner {
       HostEnvironment environment,
       LoopServices services,
       Lease lease,
+      FinalWritePacer finalWrites,
       TaskAssignment assignment,
       JobPlacement placement) {
     this.environment = environment;
     this.services = services;
     this.lease = lease;
+    this.finalWrites = finalWrites;
     this.executor = environment.taskExecutors().createExecutor(assignment);
     this.replays =
         new ReplayRunner(
@@ -163,6 +167,7 @@ final class TaskRunner {
     if (newAssignment.needsFinalCheckpoint() && !assignment.needsFinalCheckpoint()) {
       holdEndNanos = 0;
     } else if (assignment.needsFinalCheckpoint() && !newAssignment.needsFinalCheckpoint()) {
+      finalWrites.releasePermit(stepRequester);
       Task task = loaded == null ? null : loaded.getTask();
       if (task != null) {
         handleEvent(task::abandonFinalCheckpoint);
@@ -329,10 +334,10 @@ final class TaskRunner {
       stop();
       return;
     }
-    updateFinalCheckpoint(task);
+    updateFinalCheckpoint(current, task);
     long taskDeadline = task.step(nowNanos);
     updateResultLosses(task);
-    updateFinalCheckpoint(task);
+    updateFinalCheckpoint(current, task);
     updateStopActivity(current, task, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     CheckpointRecord checkpoints = task.describeCheckpoints();
@@ -347,11 +352,19 @@ final class TaskRunner {
     }
   }
 
-  private void updateFinalCheckpoint(Task task) {
+  private void updateFinalCheckpoint(LoadedTask current, Task task) {
     if (!assignment.needsFinalCheckpoint()) {
       return;
     }
+    long taskCount = placement.getTopology().countTasks();
+    current.setFinalWritesPermitted(finalWrites.hasPermit(stepRequester, taskCount));
     FinalCheckpoint progress = task.prepareFinalCheckpoint();
+    // Sources are few, and all other tasks wait for them.
+    if (progress == FinalCheckpoint.PENDING && !isSource() && state != TaskState.RESTORING) {
+      finalWrites.requestPermit(stepRequester, taskCount);
+    } else {
+      finalWrites.releasePermit(stepRequester);
+    }
     long offsetSum = progress.compareTo(FinalCheckpoint.COMPLETE) < 0 ? 0 : task.sumInputOffsets();
     setStopProgress(
         new StopProgress(
@@ -454,6 +467,10 @@ final class TaskRunner {
     }
   }
 
+  private void requestStep() {
+    deadlineNanos = 0;
+  }
+
   private void handleEvent(Runnable action) {
     deadlineNanos = 0;
     if (!action.equals(TaskContext.STEP_REQUEST)) {
@@ -549,6 +566,7 @@ final class TaskRunner {
   }
 
   private void discardLoadedTask() {
+    finalWrites.releasePermit(stepRequester);
     restoredBytes = getRestoredBytes();
     if (loaded != null) {
       loaded.close();

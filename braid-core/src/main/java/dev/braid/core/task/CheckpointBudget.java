@@ -7,8 +7,17 @@ import dev.braid.core.job.JobTopology;
  * figures in the comments are for the default settings. See journal/checkpoint-schedule.md.
  */
 public final class CheckpointBudget {
-  /** 750 checkpoints a second, with up to four writes each. A prefix takes 3,500 writes. */
-  private static final int MAX_CHECKPOINTS_PER_INTERVAL = 22_500;
+  /** 600 checkpoints a second, with about 2.7 writes each. A prefix takes 3,500 writes. */
+  private static final int MAX_CHECKPOINTS_PER_INTERVAL = 18_000;
+
+  /** The rounds that only shorten replays may take 200 checkpoints a second. */
+  private static final int MAX_EARLY_CHECKPOINTS_PER_INTERVAL = 6_000;
+
+  /** A job with at most this many tasks cannot overload a store. */
+  private static final int MAX_SMALL_JOB_TASK_COUNT = 256;
+
+  /** 33 backups a second, with about 15 requests each. */
+  private static final long NANOS_PER_BACKUP = 30_000_000;
 
   /** Ten checkpoints a second are no burst, so a small job waits less than an interval. */
   private static final int MAX_UNSPREAD_CHECKPOINTS_PER_INTERVAL = 300;
@@ -55,7 +64,7 @@ public final class CheckpointBudget {
    */
   public boolean permitsRound(long offsetCount, long elapsedNanos) {
     return offsetCount / aggregateCount >= settings.replayBudget() / EVENT_SHARES_PER_REPLAY_BUDGET
-        && elapsedNanos >= computeRoundNanos(MAX_CHECKPOINTS_PER_INTERVAL);
+        && elapsedNanos >= computeRoundNanos(MAX_EARLY_CHECKPOINTS_PER_INTERVAL);
   }
 
   /** Returns the offsets that a source should read again if it is lost together with a receiver. */
@@ -71,6 +80,16 @@ public final class CheckpointBudget {
   public boolean permitsRackRound(double workerShare, double offsetShare, long elapsedNanos) {
     return offsetShare * (double) elapsedNanos
         >= AGE_CHECKPOINTS_PER_RACK_CHECKPOINT * workerShare * (double) getIntervalNanos();
+  }
+
+  /** Returns the least time over which the job spreads one backup or listing of each task. */
+  public static long computeMaintenanceSpreadNanos(JobTopology topology) {
+    return NANOS_PER_BACKUP * Math.max(0, topology.countTasks() - MAX_SMALL_JOB_TASK_COUNT);
+  }
+
+  /** Returns whether the job's own checkpoints may be what makes the store slow. */
+  boolean canOverloadStore() {
+    return receiverCount > MAX_SMALL_JOB_TASK_COUNT;
   }
 
   /** Returns the period of the checkpoints by age. */

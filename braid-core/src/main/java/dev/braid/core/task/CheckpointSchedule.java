@@ -14,6 +14,7 @@ final class CheckpointSchedule {
   private final long phaseNanos;
   private long capturedNanos;
   private long dueByVolumeNanos;
+  private boolean hasSkippedTick;
 
   /** A successor may load long before it starts, and has no progress to save for that time. */
   private long startNanos = Clock.NEVER;
@@ -34,6 +35,23 @@ final class CheckpointSchedule {
     dueByVolumeNanos = nowNanos + (long) (settings.minCheckpointIntervalNanos() * (1 + jitter / 4));
     dueByReplayNanos = Clock.NEVER;
     dueByAgeNanos = Clock.NEVER;
+    hasSkippedTick = false;
+  }
+
+  /**
+   * Delays a due checkpoint by one interval, unless the task needs it or has already done so since
+   * its last capture. Returns whether it has.
+   */
+  boolean trySkipTick(Urgency urgency, CheckpointBudget budget, long nowNanos) {
+    if (hasSkippedTick
+        || !budget.canOverloadStore()
+        || (urgency != Urgency.BY_AGE && urgency != Urgency.BY_REPLAY)) {
+      return false;
+    }
+    hasSkippedTick = true;
+    dueByAgeNanos = nowNanos + budget.getIntervalNanos();
+    dueByReplayNanos = dueByAgeNanos;
+    return true;
   }
 
   /** Returns when a task with {@code urgency} checkpoints. Call it as soon as that rises. */

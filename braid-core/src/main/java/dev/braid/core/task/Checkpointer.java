@@ -106,8 +106,14 @@ public final class Checkpointer {
     if (!subject.mayCheckpoint()) {
       return Clock.NEVER;
     }
-    long dueNanos =
-        schedule.computeDueNanos(subject.getUrgency(), context.getCheckpointBudget(), nowNanos);
+    Urgency urgency = subject.getUrgency();
+    CheckpointBudget budget = context.getCheckpointBudget();
+    long dueNanos = schedule.computeDueNanos(urgency, budget, nowNanos);
+    if (nowNanos >= dueNanos
+        && store.isObjectStoreSlow()
+        && schedule.trySkipTick(urgency, budget, nowNanos)) {
+      return nowNanos;
+    }
     if (nowNanos < dueNanos && !isRequested && !store.isCheckpointNeeded()) {
       return dueNanos;
     }

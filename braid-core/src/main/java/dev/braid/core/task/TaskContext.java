@@ -37,6 +37,7 @@ public final class TaskContext {
   private final long baseSubscriptionId;
   private final List<PoolAccount> memoryAccounts = new ArrayList<>(0);
   private boolean isClosed;
+  private boolean areFinalWritesPermitted = true;
 
   /**
    * Creates the context of one load of a checkpoint.
@@ -95,6 +96,15 @@ public final class TaskContext {
 
   public CheckpointBudget getCheckpointBudget() {
     return checkpointBudget;
+  }
+
+  /** Returns whether the job's store budget lets a stopping receiver save its state now. */
+  public boolean areFinalWritesPermitted() {
+    return areFinalWritesPermitted;
+  }
+
+  public void setFinalWritesPermitted(boolean isPermitted) {
+    areFinalWritesPermitted = isPermitted;
   }
 
   public long getNanos() {

@@ -25,11 +25,11 @@ class CheckpointScheduleTest {
 
   @Test
   void offsetsCauseARoundOnlyAfterEnoughEventsAndTime() {
-    CheckpointBudget budget = createBudget(7500);
+    CheckpointBudget budget = createBudget(2000);
 
-    assertThat(budget.permitsRound(7500 * 10_000L, 21 * SECOND)).isTrue();
-    assertThat(budget.permitsRound(7500 * 10_000L - 1, 21 * SECOND)).isFalse();
-    assertThat(budget.permitsRound(7500 * 10_000L, 20 * SECOND)).isFalse();
+    assertThat(budget.permitsRound(2000 * 10_000L, 21 * SECOND)).isTrue();
+    assertThat(budget.permitsRound(2000 * 10_000L - 1, 21 * SECOND)).isFalse();
+    assertThat(budget.permitsRound(2000 * 10_000L, 20 * SECOND)).isFalse();
   }
 
   @Test
@@ -47,8 +47,8 @@ class CheckpointScheduleTest {
     IntSummaryStatistics rates =
         countCheckpoints(19_500, Urgency.BY_AGE, capturedNanos -> capturedNanos);
 
-    assertThat(rates.getAverage()).isBetween(650.0, 750.0);
-    assertThat(rates.getMax()).isLessThan(875);
+    assertThat(rates.getAverage()).isBetween(520.0, 600.0);
+    assertThat(rates.getMax()).isLessThan(700);
   }
 
   @Test
@@ -57,7 +57,7 @@ class CheckpointScheduleTest {
         countCheckpoints(
             19_500, Urgency.BY_AGE, capturedNanos -> Math.max(capturedNanos, 120 * SECOND));
 
-    assertThat(rates.getMax()).isLessThan(875);
+    assertThat(rates.getMax()).isLessThan(700);
   }
 
   @ParameterizedTest
@@ -69,6 +69,24 @@ class CheckpointScheduleTest {
 
     assertThat(rates.getAverage() / (2 * aggregateCount)).isBetween(0.5 / seconds, 1.0 / seconds);
     assertThat((double) rates.getMax()).isLessThan(3 * rates.getAverage());
+  }
+
+  @Test
+  void taskOfALargeJobSkipsOneOptionalCheckpointInARow() {
+    CheckpointBudget budget = createBudget(19_500);
+    CheckpointSchedule schedule = new CheckpointSchedule(TaskSettings.DEFAULT, 1);
+    schedule.recordCapture(0, 0);
+    long dueNanos = schedule.computeDueNanos(Urgency.BY_AGE, budget, 0);
+
+    assertThat(schedule.trySkipTick(Urgency.BY_AGE, createBudget(8), dueNanos)).isFalse();
+    assertThat(schedule.trySkipTick(Urgency.IMMEDIATE, budget, dueNanos)).isFalse();
+    assertThat(schedule.trySkipTick(Urgency.BY_VOLUME, budget, dueNanos)).isFalse();
+    assertThat(schedule.trySkipTick(Urgency.BY_AGE, budget, dueNanos)).isTrue();
+    long nextNanos = schedule.computeDueNanos(Urgency.BY_AGE, budget, dueNanos);
+    assertThat(nextNanos).isEqualTo(dueNanos + budget.getIntervalNanos());
+    assertThat(schedule.trySkipTick(Urgency.BY_AGE, budget, nextNanos)).isFalse();
+    schedule.recordCapture(nextNanos, 0);
+    assertThat(schedule.trySkipTick(Urgency.BY_AGE, budget, nextNanos)).isTrue();
   }
 
   @Test

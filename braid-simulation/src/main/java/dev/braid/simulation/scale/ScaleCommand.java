@@ -41,6 +41,9 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(names = "--no-failures", description = "End after the phase with load.")
   private boolean skipsFailures;
 
+  @Option(names = "--cancel", description = "In the end, cancel the job and resume it.")
+  private boolean cancelsJob;
+
   @Option(names = "--seed", description = "Seed of the run.")
   private long seed = 1;
 
@@ -69,7 +72,7 @@ public final class ScaleCommand implements Callable<Integer> {
         workerCount, sourceCount, simulation.getTaskCount(), eventsPerSecond);
     runTimed(simulation::joinWorkers);
     long emptyHeapBytes = measureHeapBytes();
-    runTimed(simulation::startJob);
+    runTimed(() -> simulation.startJob("job start"));
     simulation.runUnmeasured();
     runTimed(() -> simulation.runSteadyPhase("idle", idleSeconds * SECOND));
     output.printf(
@@ -85,6 +88,10 @@ public final class ScaleCommand implements Callable<Integer> {
       runTimed(simulation::loseRack);
     }
     simulation.finishLoad();
+    if (cancelsJob) {
+      runTimed(simulation::cancelJob);
+      runTimed(() -> simulation.startJob("resumption"));
+    }
     return 0;
   }
 

@@ -6,10 +6,12 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.CoordinatorSettings;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.Infrastructure;
@@ -26,8 +28,7 @@ import dev.braid.state.store.StoreSettings;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -37,6 +38,7 @@ import java.util.function.BooleanSupplier;
  */
 final class ScaleSimulation {
   private static final long TIMEOUT_NANOS = 60 * SECOND;
+  private static final long STOP_TIMEOUT_NANOS = 300 * SECOND;
   private static final long STORE_ONE_WAY_LATENCY_NANOS = 25 * MILLISECOND;
   private static final int MAX_FETCH_OFFSET_COUNT = 10_000;
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
@@ -112,36 +114,59 @@ final class ScaleSimulation {
         });
   }
 
-  void startJob() {
+  /** Starts the job, or resumes it. */
+  void startJob(String phaseName) {
     Callback<JobTopology> callback =
         Callback.of(
             topology -> {},
             failure -> {
               throw new Violation(ScaleSimulation.class, "cannot submit the job: " + failure);
             });
-    cluster
-        .listCoordinators()
-        .get(0)
-        .callCoordinator(node -> node.getCommands().submitJob(submission, callback));
-    runPhase("job start", Set.of(), this::runUntilAllTasksRun);
+    findCoordinator().callCoordinator(node -> node.getCommands().submitJob(submission, callback));
+    runPhase(phaseName, Set.of(), this::runUntilAllTasksRun);
   }
 
   void runSteadyPhase(String name, long durationNanos) {
-    LongSummaryStatistics writeCounts = new LongSummaryStatistics();
     runPhase(
         name,
         Set.of(),
         () -> {
           for (long elapsedNanos = 0; elapsedNanos < durationNanos; elapsedNanos += SECOND) {
             context.scheduler().runFor(SECOND);
-            writeCounts.accept(meter.pollStoreWriteCount());
+            meter.recordSecond();
           }
         });
-    output.printf(
-        Locale.ROOT,
-        "  store writes a second: mean %.1f, max %d%n",
-        writeCounts.getAverage(),
-        Math.max(0, writeCounts.getMax()));
+  }
+
+  /** Cancels the job, and requires that its state and its result topics are complete. */
+  void cancelJob() {
+    List<JobDefinition.Phase> phases = new ArrayList<>();
+    tasks.setCancelling(true);
+    findCoordinator()
+        .callCoordinator(
+            node ->
+                node.getCommands()
+                    .cancelJob(
+                        submission.name(),
+                        CancelMode.CHECKPOINT,
+                        // The request may time out, while the cancellation continues.
+                        Callback.of(hasFinalCheckpoint -> {}, failure -> {})));
+    runPhase(
+        "cancellation",
+        Set.of(),
+        () -> runUntil("all tasks stop", () -> tasks.countRunningTasks() == 0, STOP_TIMEOUT_NANOS));
+    findCoordinator()
+        .callCoordinator(
+            node ->
+                phases.add(
+                    Objects.requireNonNull(node.getClusterState().findJob(submission.name()))
+                        .getDefinition()
+                        .phase()));
+    runUnmeasured();
+    if (!phases.equals(List.of(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY))) {
+      throw new Violation(ScaleSimulation.class, "the cancellation has ended in " + phases);
+    }
+    tasks.setCancelling(false);
   }
 
   void startLoad() {
@@ -210,7 +235,20 @@ final class ScaleSimulation {
   }
 
   private void runUntil(String description, BooleanSupplier condition) {
-    checkCondition(context.scheduler().runUntil(condition, TIMEOUT_NANOS), description);
+    runUntil(description, condition, TIMEOUT_NANOS);
+  }
+
+  private void runUntil(String description, BooleanSupplier condition, long timeoutNanos) {
+    for (long elapsedNanos = 0;
+        !context.scheduler().runUntil(condition, SECOND);
+        elapsedNanos += SECOND) {
+      meter.recordSecond();
+      checkCondition(elapsedNanos + SECOND < timeoutNanos, description);
+    }
+  }
+
+  private CoordinatorProcess findCoordinator() {
+    return cluster.listCoordinators().get(0);
   }
 
   private static void checkCondition(boolean isInTime, String description) {

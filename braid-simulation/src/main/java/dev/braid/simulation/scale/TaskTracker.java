@@ -26,6 +26,7 @@ final class TaskTracker implements TaskObserver {
   private final Map<TaskId, String> machines = new HashMap<>();
   private final Set<TaskId> runningTasks = new HashSet<>();
   private @Nullable JobTopology topology;
+  private boolean isCancelling;
 
   @Override
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
@@ -39,7 +40,9 @@ final class TaskTracker implements TaskObserver {
     // A running task reports again when its checkpoint record changes.
     boolean hasStopped =
         runningTasks.contains(report.task()) && report.state() != TaskState.RUNNING;
-    if (hasStopped || report.cause() != null) {
+    if (isCancelling && report.state() == TaskState.STOPPED) {
+      runningTasks.remove(report.task());
+    } else if (hasStopped || report.cause() != null) {
       throw new Violation(TaskTracker.class, "no failure explains " + report);
     }
     machines.put(report.task(), loop.getWorker().getMachine());
@@ -56,6 +59,11 @@ final class TaskTracker implements TaskObserver {
 
   JobTopology getTopology() {
     return Objects.requireNonNull(topology, "no worker knows the job");
+  }
+
+  /** While {@code isCancelling}, tasks may stop. */
+  void setCancelling(boolean isCancelling) {
+    this.isCancelling = isCancelling;
   }
 
   int countRunningTasks() {

@@ -17,9 +17,11 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
 /** Counts each node's steps, packets, bytes, peers and store requests within a window of time. */
@@ -45,6 +47,8 @@ final class TrafficMeter {
   private final SimulatedCluster cluster;
   private final Map<SimulatedProcess, NodeCounters> nodes = new LinkedHashMap<>();
   private final Map<MessageType, long[]> messageCounts = new EnumMap<>(MessageType.class);
+  private LongSummaryStatistics readRates = new LongSummaryStatistics();
+  private LongSummaryStatistics writeRates = new LongSummaryStatistics();
   private long startNanos;
   private int firstStoreRequest;
   private int firstUnpolledStoreRequest;
@@ -60,6 +64,8 @@ final class TrafficMeter {
     startNanos = getNanos();
     firstStoreRequest = listStoreRequests().size();
     firstUnpolledStoreRequest = firstStoreRequest;
+    readRates = new LongSummaryStatistics();
+    writeRates = new LongSummaryStatistics();
     messageCounts.clear();
     nodes.clear();
     cluster
@@ -68,28 +74,40 @@ final class TrafficMeter {
             process -> nodes.put(process, new NodeCounters(nodes.size(), countSteps(process))));
   }
 
-  /** Returns the store's writes and deletions since the last call, or the window's start. */
-  long pollStoreWriteCount() {
+  /** Counts the store's requests since the last call, or the window's start, as one second's. */
+  void recordSecond() {
     List<RemoteService.Request> requests = listStoreRequests();
-    int fromIndex = firstUnpolledStoreRequest;
+    List<RemoteService.Request> recent =
+        requests.subList(firstUnpolledStoreRequest, requests.size());
+    long readCount =
+        recent.stream().filter(request -> STORE_READS.contains(request.operation())).count();
+    readRates.accept(readCount);
+    writeRates.accept(recent.size() - readCount);
     firstUnpolledStoreRequest = requests.size();
-    return requests.subList(fromIndex, requests.size()).stream()
-        .filter(request -> !STORE_READS.contains(request.operation()))
-        .count();
   }
 
   /** Prints the window's totals, and the mean rates of each kind of node. */
   void printWindow(PrintWriter output, Set<String> sourceMachines) {
-    Map<String, Long> requestCounts = new LinkedHashMap<>();
+    Map<String, Long> requestCounts = new TreeMap<>();
     List<RemoteService.Request> requests = listStoreRequests();
     for (RemoteService.Request request : requests.subList(firstStoreRequest, requests.size())) {
       getCounters(request.sender()).storeRequestCount++;
-      requestCounts.merge(request.operation(), 1L, Long::sum);
+      requestCounts.merge(
+          request.target().split("/", 2)[0] + " " + request.operation(), 1L, Long::sum);
     }
     Map<MessageType, Long> totals = new EnumMap<>(MessageType.class);
     messageCounts.forEach((type, count) -> totals.put(type, count[0]));
     output.println("  messages: " + totals);
     output.println("  store requests: " + requestCounts);
+    if (readRates.getCount() > 0) {
+      output.printf(
+          Locale.ROOT,
+          "  store requests a second: reads mean %.1f, max %d; writes mean %.1f, max %d%n",
+          readRates.getAverage(),
+          readRates.getMax(),
+          writeRates.getAverage(),
+          writeRates.getMax());
+    }
 
     Map<String, List<SimulatedProcess>> roles = new LinkedHashMap<>();
     for (SimulatedProcess process : nodes.keySet()) {

@@ -10,11 +10,19 @@ final class BackupSchedule {
   /** Kafka may soon delete the input that a task without a backup needs, so the first is early. */
   private static final int FIRST_INTERVAL_DIVISOR = 10;
 
+  /** A large job refreshes its backups at least half as often as a small one. */
+  private static final int MAX_INTERVAL_FACTOR = 2;
+
+  private static final int POSTPONEMENTS_PER_SPREAD = 4;
+
   private final StoreContext context;
+  private final long baseIntervalNanos;
+  private final long spreadNanos;
   private final long intervalNanos;
   private long refreshedNanos;
   private long dueNanos = Clock.NEVER;
   private long firstDueNanos = Clock.NEVER;
+  private long postponedNanos = Long.MIN_VALUE;
 
   BackupSchedule(StoreContext context, BackupManifest manifest) {
     int refreshCount = context.specification.backup().refreshCount();
@@ -22,28 +30,37 @@ final class BackupSchedule {
     long ageMillis =
         manifest.checkpoint() == null ? 0 : Math.max(0, nowMillis - manifest.refreshedMillis());
     this.context = context;
-    this.intervalNanos =
+    this.baseIntervalNanos =
         Math.max(1, context.settings.backupIntervalNanos() / Math.max(1, refreshCount));
+    this.spreadNanos = Math.min(context.getSpreadNanos(), MAX_INTERVAL_FACTOR * baseIntervalNanos);
+    this.intervalNanos = Math.max(baseIntervalNanos, spreadNanos);
     this.refreshedNanos = context.getNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     if (refreshCount > 0) {
       dueNanos = computeDueNanos(intervalNanos);
       if (manifest.checkpoint() == null) {
-        long spreadNanos =
-            Math.max(
-                intervalNanos / FIRST_INTERVAL_DIVISOR,
-                Math.min(intervalNanos, context.specification.backup().firstSpreadNanos()));
-        firstDueNanos = computeDueNanos(Math.max(1, spreadNanos));
+        long periodNanos = Math.max(baseIntervalNanos / FIRST_INTERVAL_DIVISOR, spreadNanos);
+        firstDueNanos = computeDueNanos(Math.max(1, periodNanos));
       }
     }
   }
 
   long getDueNanos() {
-    return Math.min(dueNanos, firstDueNanos);
+    return Math.max(getPlannedNanos(), Math.min(postponedNanos, getOverdueNanos()));
+  }
+
+  /** Delays a large job's due refresh by a time that differs between its tasks. */
+  void postponeRefresh() {
+    if (spreadNanos > 0 && context.getNanos() >= getDueNanos()) {
+      postponedNanos =
+          context.getNanos()
+              + 1
+              + context.hashDelayNanos("postponement", spreadNanos / POSTPONEMENTS_PER_SPREAD);
+    }
   }
 
   /** Returns when a task that writes no checkpoints of its own has to write two for its backup. */
   long getOverdueNanos() {
-    return dueNanos == Clock.NEVER ? Clock.NEVER : getDueNanos() + intervalNanos / 2;
+    return dueNanos == Clock.NEVER ? Clock.NEVER : getPlannedNanos() + baseIntervalNanos / 2;
   }
 
   long getAgeNanos() {
@@ -57,6 +74,10 @@ final class BackupSchedule {
     if (isPeriodic && context.getNanos() >= dueNanos) {
       dueNanos += ((context.getNanos() - dueNanos) / intervalNanos + 1) * intervalNanos;
     }
+  }
+
+  private long getPlannedNanos() {
+    return Math.min(dueNanos, firstDueNanos);
   }
 
   /** The phase is fixed in wall time, so that restarts do not postpone a backup. */

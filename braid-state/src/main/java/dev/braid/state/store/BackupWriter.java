@@ -162,6 +162,10 @@ final class BackupWriter implements TaskBackup {
   }
 
   void handleConfirmation(Manifest manifest) {
+    if (retained == null && confirmed != null) {
+      // The refreshes that were due before all tasks had two checkpoints would start together.
+      schedule.postponeRefresh();
+    }
     retained = confirmed;
     // The metadata can take megabytes, so a refresh reads it from its copy.
     confirmed = manifest.withMetadata(new byte[0]);
@@ -178,6 +182,9 @@ final class BackupWriter implements TaskBackup {
     }
     if (nowNanos < retryNanos) {
       return retryNanos;
+    }
+    if (context.isObjectStoreSlow()) {
+      schedule.postponeRefresh();
     }
     boolean isPeriodic = nowNanos >= schedule.getDueNanos() && context.getPendingBytes() == 0;
     if (isPeriodic && nowNanos >= schedule.getOverdueNanos()) {

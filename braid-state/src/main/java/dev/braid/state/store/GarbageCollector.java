@@ -42,6 +42,8 @@ final class GarbageCollector {
 
   GarbageCollector(StoreContext context, @Nullable Manifest restoredManifest) {
     this.context = context;
+    this.nextListingNanos =
+        context.getNanos() + context.hashDelayNanos("listing", context.getSpreadNanos());
     this.unverifiedManifest = restoredManifest;
   }
 
@@ -68,12 +70,14 @@ final class GarbageCollector {
       unverifiedManifest = null;
       fallbackObjects = Set.of();
     }
-    if (nowNanos >= nextListingNanos) {
+    if (nowNanos >= nextListingNanos || (previousObjects == null && !isRestoreVerified)) {
       nextListingNanos = Clock.NEVER;
       context.listObjects(
           listing -> {
             knownObjects.addAll(listing.sizes().keySet());
-            nextListingNanos = context.getNanos() + GRACE_PERIODS_PER_LISTING * graceNanos;
+            nextListingNanos =
+                context.getNanos()
+                    + Math.max(GRACE_PERIODS_PER_LISTING * graceNanos, context.getSpreadNanos());
             if (unverifiedManifest != null) {
               context.scheduleAction(
                   context.getNanos() + graceNanos, () -> searchFallbackObjects(listing));

@@ -190,6 +190,11 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public boolean isObjectStoreSlow() {
+    return context.isObjectStoreSlow();
+  }
+
+  @Override
   public boolean isWritingCheckpoint() {
     return isWritingCheckpoint;
   }

@@ -18,6 +18,9 @@ final class RunScrubber {
   private static final long FIRST_PASS_DELAY_NANOS = TimeUnit.MINUTES.toNanos(2);
   private static final long SEGMENT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** A pass reads all state, so a job of 40,000 tasks spreads its first over a whole interval. */
+  private static final int SPREADS_PER_PASS = 3;
+
   private record Entry(Run run, Segment segment) {}
 
   private final StoreContext context;
@@ -43,7 +46,10 @@ final class RunScrubber {
     this.nextPassNanos =
         context.getNanos()
             + FIRST_PASS_DELAY_NANOS
-            - Math.floorMod(epochHash, FIRST_PASS_DELAY_NANOS / 2);
+            - Math.floorMod(epochHash, FIRST_PASS_DELAY_NANOS / 2)
+            + context.hashDelayNanos(
+                "scrub",
+                Math.min(PASS_INTERVAL_NANOS, SPREADS_PER_PASS * context.getSpreadNanos()));
     this.nextSegmentNanos = nextPassNanos;
   }
 

@@ -9,6 +9,7 @@ import dev.braid.state.format.ObjectName;
 import dev.braid.state.object.ObjectStore;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
 import dev.braid.state.object.ObjectStore.StoredObject;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +83,21 @@ final class StoreContext {
 
   String getFullName(ObjectName name) {
     return specification.prefix() + name;
+  }
+
+  boolean isObjectStoreSlow() {
+    return resources.writeLatency.isSlow(getNanos());
+  }
+
+  /** See {@link dev.braid.state.BackupSpecification#spreadNanos}. */
+  long getSpreadNanos() {
+    return specification.backup().spreadNanos();
+  }
+
+  /** Returns a time below {@code limitNanos}, or 0, that differs between tasks and purposes. */
+  long hashDelayNanos(String purpose, long limitNanos) {
+    long hash = HashCommon.murmurHash3((long) (purpose + specification.prefix()).hashCode());
+    return Math.floorMod(hash, Math.max(1, limitNanos));
   }
 
   void requestStep() {
@@ -200,10 +216,14 @@ final class StoreContext {
 
   void putObject(String fullName, byte[] content, Runnable onStored) {
     hasWritten = true;
+    long startNanos = getNanos();
     this.<String>sendRequest(
         "PUT " + fullName,
         reply -> getObjects().put(fullName, content, reply),
-        tag -> onStored.run(),
+        tag -> {
+          resources.writeLatency.recordWrite(content.length, startNanos, getNanos());
+          onStored.run();
+        },
         0);
   }
 

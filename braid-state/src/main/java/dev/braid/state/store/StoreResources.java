@@ -49,6 +49,7 @@ public final class StoreResources {
 
   final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
+  final WriteLatency writeLatency = new WriteLatency();
   final AtomicLong segmentCount = new AtomicLong();
 
   private final AtomicReference<List<CorruptSegment>> corruptSegments =

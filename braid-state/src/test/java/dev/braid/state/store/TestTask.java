@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Steps one epoch's store as a task does, and compares it with a reference map. */
@@ -107,7 +108,11 @@ final class TestTask {
                     0,
                     0,
                     new BackupSpecification(
-                        "backups/" + prefix, worker.backupRefreshCount, worker.fallback)),
+                        "backups/" + prefix,
+                        worker.backupRefreshCount,
+                        worker.spreadNanos,
+                        worker.fallback,
+                        UnaryOperator.identity())),
                 () -> scheduleStep(loop.getNanos()));
   }
 

@@ -17,6 +17,9 @@ final class TestWorker {
   /** The number of periodic backups in each interval, for tasks that are opened later. */
   int backupRefreshCount;
 
+  /** See {@link BackupSpecification#spreadNanos}. */
+  long spreadNanos;
+
   BackupSpecification.Fallback fallback = BackupSpecification.Fallback.BACKUP;
 
   final TestLoop loop;

@@ -1,0 +1,50 @@
+# The store budget of a large job
+
+## The problem
+
+Periodic checkpoints had a [budget](checkpoint-schedule.md), and nothing else had.
+
+- Cancelling 5,002 tasks [overloaded the store](two-hundred-seventy-two-workers.md#seeding-failed), so that the coordinators could not write the cluster state.
+- 5,174 tasks at 3 million events a second made 1,300 to 1,500 requests a second. Early rounds of checkpoints used the whole budget of 750 a second. MinIO took about 6 ms of CPU time for a request.
+- The first backups that had become due before a task's second checkpoint all started right after it.
+- A resumption was not paced at all, because the pacer knew a start only by its first epochs.
+
+One S3 prefix takes 3,500 writes and 5,500 reads a second. The aim for 40,000 tasks is 2,500 requests in all, which 16 small MinIO servers can serve.
+
+## Requests of one task
+
+These are from reading the code, and agree with the counts of `bin/braid-simulate-scale --cancel`.
+
+| Step | Requests | Limit |
+| --- | --- | --- |
+| Start | A listing, and a GET of the backup's manifest. Both also detect a copied store. | 2,500 tasks a second |
+| Resumption | Also a GET of the checkpoint, and one for each small run | 1,400 tasks a second |
+| Checkpoint | A PUT and later a DELETE. Compactions add about 0.3 of each. | 600 a second, and 200 for early rounds. It was 750 for both. |
+| Listing for garbage | One | 33 a second. It was one at each task's first checkpoint, and 133 a second. |
+| Backup | A listing, 3 GETs, 1 or 2 conditional PUTs. A copy, a GET and later a DELETE for each new object, and a GET for up to ten others. | 33 a second. It was 67. |
+| Verification | A GET for each segment in an hour | The first passes are spread over that hour. They all began in the second minute, and read a segment each. |
+| Stop | Up to two checkpoints and a backup. None if those already hold the cursors. | 300 tasks a second |
+
+## Options for the stop
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Omit the final backup | A complete stop promises that Kafka may delete the input, also for a task that must restore its backup. |
+| A hashed time for each task | It sends as many requests to a store that cannot serve them. A task that restarts waits for up to the whole stop again. |
+| The coordinators admit tasks | It is exact, but needs messages or writes of the cluster state, which a stop already delays. |
+| Each event loop has its tasks' share of a rate and of 256 permits | Chosen (`FinalWritePacer`). The rate protects S3's limit, and the permits a store with little CPU time. No message changes. |
+
+An owner's 45 s for its sinks began with the stop. An owner that got its permit later could have reported blocked rows before it had asked its sink. That time now begins with the permit.
+
+## A slow store
+
+A start places its next 2,000 tasks only once half of the previous ones have loaded. In steady state, a worker whose last small PUT took over a second skips one optional checkpoint of each task, and postpones
+backups. It does not skip a second one, because the sources' buffers grow with the interval.
+
+## What remains
+
+- The downloads of a resumed job have only the budget of bytes. With many small runs they can exceed a prefix's reads, and S3 then throttles them.
+- Deletions are not batched. A worker of a large job has one every 3 s, so a batch would have to wait for minutes.
+- A backup reads its checkpoint object twice.
