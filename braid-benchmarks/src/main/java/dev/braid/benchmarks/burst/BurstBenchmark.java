@@ -1,5 +1,9 @@
 package dev.braid.benchmarks.burst;
 
+import static java.util.stream.Collectors.averagingInt;
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.benchmarks.cluster.BenchmarkCluster;
 import dev.braid.benchmarks.cluster.BenchmarkResult;
@@ -24,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Times probes in the result topics during a steady load, and during a burst on top of it. */
@@ -33,12 +39,15 @@ final class BurstBenchmark {
   /** The burst's events have indexes from this one on, which the steady load never reaches. */
   private static final long FIRST_BURST_INDEX = 1L << 32;
 
+  private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   record Schedule(
       int eventsPerSecond,
       int burstEventsPerSecond,
       Duration warmUp,
       Duration steadyWindow,
-      Duration burstWindow) {}
+      Duration burstWindow,
+      Duration brokerLossWindow) {}
 
   private record Sample(
       long nanos, long rowCount, long transactionCount, Duration engineCpu, Duration brokerCpu) {}
@@ -79,6 +88,7 @@ final class BurstBenchmark {
       long burstEventCount = Workload.countEvents(schedule.burstWindow(), addedRate);
       List<Sample> samples = new ArrayList<>();
       String driverLine;
+      long killNanos;
       try {
         Thread.sleep(schedule.warmUp().toMillis());
         load.takeMaxLagNanos();
@@ -88,6 +98,13 @@ final class BurstBenchmark {
         samples.add(takeSample());
         startLoad(FIRST_BURST_INDEX, addedRate, burstEventCount).awaitCompletion();
         samples.add(takeSample());
+        killNanos = System.nanoTime();
+        if (!schedule.brokerLossWindow().isZero()) {
+          waitForProbes(killNanos);
+          killNanos = System.nanoTime();
+          kafka.killLastBroker();
+          Thread.sleep(schedule.brokerLossWindow().toMillis());
+        }
         waitForProbes(System.nanoTime());
         driverLine =
             "driver lag=%d reader_lag_rows=%d"
@@ -103,12 +120,16 @@ final class BurstBenchmark {
       verifier.countEvents(index -> generateEvent(FIRST_BURST_INDEX + index), burstEventCount);
       List<Probe> probes = probeWriter.listProbes();
       verifier.countEvents(index -> probes.get((int) index).getEvent(), probes.size());
+      List<String> lines = new ArrayList<>();
+      lines.add(driverLine);
+      lines.add(describeWindow("steady", samples.get(0), samples.get(1)));
+      lines.add(describeWindow("burst", samples.get(1), samples.get(2)));
+      if (!schedule.brokerLossWindow().isZero()) {
+        lines.add(describeBrokerLoss(killNanos));
+      }
       return new BenchmarkResult(
           "burst",
-          List.of(
-              driverLine,
-              describeWindow("steady", samples.get(0), samples.get(1)),
-              describeWindow("burst", samples.get(1), samples.get(2))),
+          lines,
           verifier.verifyResults(cluster.openWorkerClients()));
     }
   }
@@ -142,6 +163,31 @@ final class BurstBenchmark {
         1e9 * (double) (end.transactionCount() - start.transactionCount()) / nanos,
         (double) end.engineCpu().minus(start.engineCpu()).toNanos() / nanos,
         (double) end.brokerCpu().minus(start.brokerCpu()).toNanos() / nanos);
+  }
+
+  /** Lists the share of late probes for each second after the kill, by their acknowledgement. */
+  private String describeBrokerLoss(long killNanos) {
+    List<Inclusion> inclusions =
+        tracker.listInclusions().stream()
+            .filter(inclusion -> inclusion.arrivalNanos() - killNanos >= 0)
+            .toList();
+    Map<Long, Long> latePercents =
+        inclusions.stream()
+            .collect(
+                groupingBy(
+                    inclusion ->
+                        TimeUnit.NANOSECONDS.toSeconds(
+                            inclusion.probe().getAcknowledgedNanos() - killNanos),
+                    TreeMap::new,
+                    collectingAndThen(
+                        averagingInt(each -> each.getFreshnessNanos() > LATE_NANOS ? 100 : 0),
+                        Math::round)));
+    latePercents.values().removeIf(percent -> percent == 0);
+    return "broker-loss topic max=%d late_percent_by_second=%s"
+        .formatted(
+            Percentiles.ofNanos(inclusions.stream().mapToLong(Inclusion::getFreshnessNanos))
+                .maxMillis(),
+            latePercents);
   }
 
   private Sample takeSample() throws IOException {

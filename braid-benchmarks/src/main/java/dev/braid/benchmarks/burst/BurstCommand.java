@@ -51,6 +51,15 @@ public final class BurstCommand implements Callable<Integer> {
   private Duration burstWindow = Duration.ofSeconds(15);
 
   @Option(
+      names = "--broker-loss",
+      paramLabel = "TIME",
+      description = "Kills a broker after the burst, and continues for this time.")
+  private Duration brokerLossWindow = Duration.ZERO;
+
+  @Option(names = "--brokers", paramLabel = "N", description = "At least 3.")
+  private int brokerCount = 3;
+
+  @Option(
       names = "--replication-round",
       paramLabel = "TIME",
       description = "The period of the followers' fetches.")
@@ -84,9 +93,12 @@ public final class BurstCommand implements Callable<Integer> {
           "--rate is %d and --burst-rate is %d, expected 0 < --rate < --burst-rate"
               .formatted(eventsPerSecond, burstEventsPerSecond));
     }
+    if (brokerCount < 3) {
+      throw new CommandException("--brokers is %d, expected at least 3".formatted(brokerCount));
+    }
     PrintWriter output = spec.commandLine().getOut();
     try (TerminationSignal signal = new TerminationSignal();
-        ReplicatedKafka kafka = new ReplicatedKafka(directory, output)) {
+        ReplicatedKafka kafka = new ReplicatedKafka(directory, brokerCount, output)) {
       signal.runOnRequest(Thread.currentThread()::interrupt);
       kafka.startBrokers(replicationRound);
       kafka.createInputTopic(PollenfeedJob.INPUT_TOPIC, INPUT_PARTITION_COUNT);
@@ -119,7 +131,7 @@ public final class BurstCommand implements Callable<Integer> {
           aggregateCount);
       BurstBenchmark.Schedule schedule =
           new BurstBenchmark.Schedule(
-              eventsPerSecond, burstEventsPerSecond, warmUp, steadyWindow, burstWindow);
+              eventsPerSecond, burstEventsPerSecond, warmUp, steadyWindow, burstWindow, brokerLossWindow);
       BenchmarkResult result = new BurstBenchmark(cluster, kafka, schedule, seed).runBenchmark();
       result.verification().examples().forEach(output::println);
       result.summaryLines().forEach(output::println);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -18,18 +19,16 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.NewTopic;
 
 /**
- * Three brokers whose followers get one response in each replication round, with Kafka's default of
+ * Brokers whose followers get one response in each replication round, with Kafka's default of
  * 1 MiB for a partition. That imitates busy brokers without using their CPU time.
  */
 final class ReplicatedKafka implements Closeable {
-  private static final int BROKER_COUNT = 3;
-
   private final TemporaryDirectory directory;
   private final LocalKafka kafka;
 
-  ReplicatedKafka(Path parentDirectory, PrintWriter output) throws IOException {
+  ReplicatedKafka(Path parentDirectory, int brokerCount, PrintWriter output) throws IOException {
     directory = new TemporaryDirectory(parentDirectory, output);
-    kafka = LocalKafka.openCluster(directory.getPath(), BROKER_COUNT);
+    kafka = LocalKafka.openCluster(directory.getPath(), brokerCount);
   }
 
   void startBrokers(Duration replicationRound) throws IOException {
@@ -48,13 +47,18 @@ final class ReplicatedKafka implements Closeable {
     return kafka.getBootstrapServers();
   }
 
-  /** The topic has one replica, so that the replication rounds do not limit the load. */
+  /**
+   * The topic has one replica, so that the replication rounds do not limit the load. It has none on
+   * the last broker, so {@link #killLastBroker} affects only the sinks.
+   */
   void createInputTopic(String topic, int partitionCount) throws InterruptedException {
     try (Admin admin =
         Admin.create(Map.of(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, getAddress()))) {
-      NewTopic input =
-          new NewTopic(topic, partitionCount, (short) 1)
-              .configs(Map.of("min.insync.replicas", "1"));
+      Map<Integer, List<Integer>> replicas = new HashMap<>();
+      for (int partition = 0; partition < partitionCount; partition++) {
+        replicas.put(partition, List.of(partition % (kafka.getBrokers().size() - 1)));
+      }
+      NewTopic input = new NewTopic(topic, replicas).configs(Map.of("min.insync.replicas", "1"));
       admin.createTopics(List.of(input)).all().get();
     } catch (ExecutionException failure) {
       throw new CommandException("cannot create topic " + topic + ": " + failure, failure);
@@ -67,6 +71,10 @@ final class ReplicatedKafka implements Closeable {
         topic,
         partitionCount,
         Map.of("cleanup.policy", "compact", "compression.type", compressionType));
+  }
+
+  void killLastBroker() throws IOException {
+    kafka.getBrokers().get(kafka.getBrokers().size() - 1).kill();
   }
 
   Duration readCpuTime() throws IOException {

@@ -93,11 +93,12 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
         logOffsets.entrySet().stream()
             .flatMap(log -> log.getKey().readLog(log.getValue()))
             .toList();
-    return "lapsed_leases=%d grant_delay_ms=%d stub_delay_ms=%d"
+    return "lapsed_leases=%d grant_delay_ms=%d stub_delay_ms=%d progress_age_ms=%d"
         .formatted(
             lines.stream().filter(line -> line.startsWith(StubProcess.LAPSE_PREFIX)).count(),
             findLongestDelayMillis(lines, StubProcess.GRANT_DELAY_PREFIX),
-            findLongestDelayMillis(lines, StubProcess.DELAY_PREFIX));
+            findLongestDelayMillis(lines, StubProcess.DELAY_PREFIX),
+ findLongestDelayMillis(lines, StubProcess.PROGRESS_AGE_PREFIX));
   }
 
   private static long findLongestDelayMillis(List<String> lines, String prefix) {

@@ -85,19 +85,51 @@ final class StubBenchmark {
   }
 
   String writeLoad(Duration duration) throws InterruptedException {
-    LoadRunner runner =
-        LoadRunner.startLoad(
-            new EventGenerator(workload)::generateEvent,
-            workload.eventsPerSecond(),
-            Workload.countEvents(duration, workload.eventsPerSecond()),
-            KafkaEventWriter.openWriters(
-                kafka,
-                PollenfeedJob.INPUT_TOPIC,
-                KafkaEventWriter.Partitioning.COMPRESSED_RANGES,
-                KafkaEventWriter.getDefaultWriterCount()));
-    eventCount = runner.awaitCompletion();
+    return awaitLoad(startLoad(duration));
+  }
+
+  /** Kills a source worker after a third of a load. */
+  String loseSourceWorker(Duration duration) throws InterruptedException {
+    LoadRunner runner = startLoad(duration);
+    Thread.sleep(duration.dividedBy(3).toMillis());
+    long killMillis = System.currentTimeMillis();
+    String workerId = cluster.killSourceWorker();
+    String figures = awaitLoad(runner);
+    JsonNode recovery =
+        client
+            .getJob(PollenfeedJob.NAME)
+            .path("recoveries")
+            .valueStream()
+            .filter(each -> each.path("worker").asText().equals(workerId))
+            .findFirst()
+            .orElseThrow();
+    return "%s tasks=%d fenced_ms=%d running_ms=%d"
+        .formatted(
+            figures,
+            recovery.path("tasks").size(),
+            getPhaseMillis(recovery, "fenced") - killMillis,
+            getPhaseMillis(recovery, "running") - killMillis);
+  }
+
+  private LoadRunner startLoad(Duration duration) {
+    EventGenerator generator = new EventGenerator(workload);
+    long firstIndex = eventCount;
+    return LoadRunner.startLoad(
+        index -> generator.generateEvent(firstIndex + index),
+        workload.eventsPerSecond(),
+        Workload.countEvents(duration, workload.eventsPerSecond()),
+        KafkaEventWriter.openWriters(
+            kafka,
+            PollenfeedJob.INPUT_TOPIC,
+            KafkaEventWriter.Partitioning.COMPRESSED_RANGES,
+            KafkaEventWriter.getDefaultWriterCount()));
+  }
+
+  private String awaitLoad(LoadRunner runner) throws InterruptedException {
+    long writtenCount = runner.awaitCompletion();
+    eventCount += writtenCount;
     return "events=%d producer_lag_ms=%d"
-        .formatted(eventCount, TimeUnit.NANOSECONDS.toMillis(runner.takeMaxLagNanos()));
+        .formatted(writtenCount, TimeUnit.NANOSECONDS.toMillis(runner.takeMaxLagNanos()));
   }
 
   String checkRows() {

@@ -161,6 +161,14 @@ final class StubCluster implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  /** Kills the first source worker, and returns its id. */
+  String killSourceWorker() {
+    ClusterProcess worker = listProcesses(Role.SOURCE_WORKER).get(0);
+    processes.remove(worker);
+    worker.process().destroyForcibly();
+    return worker.id();
+  }
+
   /** Kills the coordinator that writes the state, and returns its index. */
   int killWritingCoordinator() {
     ClusterProcess writer = findCoordinator(0);
@@ -241,7 +249,7 @@ final class StubCluster implements AutoCloseable {
               "worker",
               "--listen=" + address,
               "--http-listen=" + address,
-              "--threads=1",
+              "--threads=" + (role == Role.SOURCE_WORKER ? options.sourceLoopCount : 1),
               "--rack=" + role.idPrefix + index));
     }
   }

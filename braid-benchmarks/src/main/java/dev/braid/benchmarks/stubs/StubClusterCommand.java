@@ -71,7 +71,7 @@ public final class StubClusterCommand implements Callable<Integer> {
             options.parentDirectory,
             ClusterSettings.DEFAULT.withPartitionCount(options.getPartitionCount()),
             CpuAllocation.allocateCores(0));
-    long diskBytes = Workload.countEvents(window, eventsPerSecond) * DISK_BYTES_PER_EVENT;
+    long diskBytes = 2 * Workload.countEvents(window, eventsPerSecond) * DISK_BYTES_PER_EVENT;
     try (TerminationSignal signal = new TerminationSignal();
         BenchmarkBroker broker = BenchmarkBroker.startBroker(brokerOptions, diskBytes, output);
         LocalMinio minio =
@@ -101,6 +101,9 @@ public final class StubClusterCommand implements Callable<Integer> {
     meter.measurePhase("warm-up", () -> waitWithoutLoad(warmUp));
     meter.measurePhase("idle", () -> waitWithoutLoad(window));
     meter.measurePhase("load", () -> benchmark.writeLoad(window));
+    if (options.sourceWorkerCount > 1) {
+      meter.measurePhase("source-loss", () -> benchmark.loseSourceWorker(window));
+    }
     meter.measurePhase("status", benchmark::requestStatuses);
     output.println("placement: " + benchmark.checkPlacement());
     output.println("check: " + benchmark.checkRows());

@@ -24,6 +24,9 @@ final class StubClusterOptions {
   @Option(names = "--source-workers", description = "Real workers for the sources.")
   int sourceWorkerCount = 1;
 
+  @Option(names = "--source-threads", description = "Event loops of each source worker.")
+  int sourceLoopCount = 1;
+
   @Option(names = "--owner-workers", description = "Real workers for other tasks.")
   int ownerWorkerCount = 1;
 

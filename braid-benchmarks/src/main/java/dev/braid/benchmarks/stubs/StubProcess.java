@@ -1,5 +1,6 @@
 package dev.braid.benchmarks.stubs;
 
+import java.util.concurrent.atomic.LongAccumulator;
 import dev.braid.cli.Braid;
 import dev.braid.cli.cluster.LoopbackPorts;
 import dev.braid.server.api.NodeClient;
@@ -37,6 +38,7 @@ public final class StubProcess implements Callable<Integer> {
   static final String LAPSE_PREFIX = "lease lapsed: ";
   static final String DELAY_PREFIX = "control loop delay in ms: ";
   static final String GRANT_DELAY_PREFIX = "grant delay in ms: ";
+  static final String PROGRESS_AGE_PREFIX = "age of complete_through in ms: ";
 
   private static final String ID_PREFIX = "stub-";
   private static final long POLL_INTERVAL_MILLIS = 20;
@@ -45,6 +47,8 @@ public final class StubProcess implements Callable<Integer> {
   private static final int POOL_THREAD_COUNT = 2;
   private static final int WORKERS_PER_LOOP = 1000;
   private static final long MIN_LOGGED_DELAY_MILLIS = 50;
+
+  private final LongAccumulator maxProgressAgeMillis = new LongAccumulator(Math::max, 0);
 
   @Option(names = "--first-index", required = true)
   private int firstIndex;
@@ -87,6 +91,10 @@ public final class StubProcess implements Callable<Integer> {
         leaseHolders.set(index, hasLease);
       }
       groups.forEach(group -> logDelay(group.controlLoop()));
+      long ageMillis = maxProgressAgeMillis.getThenReset();
+      if (ageMillis > 0) {
+        System.out.println(PROGRESS_AGE_PREFIX + ageMillis);
+      }
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     return 0;
@@ -130,6 +138,7 @@ public final class StubProcess implements Callable<Integer> {
         startLoop("data", new ArrayDeque<>()),
         updates,
         workerCount <= WORKERS_PER_RACK ? StubProcess::logGrantDelay : delayNanos -> {},
+        maxProgressAgeMillis::accumulate,
         executor,
         tls,
         new NodeClient(executor, executor, tls, StorageHeader.ofStorage(storage)),

@@ -1,5 +1,13 @@
 package dev.braid.benchmarks.stubs;
 
+import dev.braid.core.channel.DeltaFrame;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.NoticeBatch;
+import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.channel.SourceProgress;
+import java.util.LinkedHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
@@ -49,15 +57,12 @@ import java.util.function.Consumer;
  */
 final class StubTasks implements LocalTasks {
   private static final TaskSettings SETTINGS = TaskSettings.DEFAULT;
-  private static final int CREDIT_BYTES = 1 << 30;
   private static final long STATE_BYTES = 20 << 20;
   private static final double LOOP_CORES = 0.002;
   private static final double TOTAL_CORES = 0.004;
 
-  /**
-   * A stub decodes no reply, so it repeats a subscription once, for a source that started later.
-   */
-  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** The mean delay before a receiver in a job of 40,000 tasks repeats a subscription. */
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The interval of a receiver in a job of 40,000 tasks. */
   private static final long STATUS_INTERVAL_NANOS = 9 * SETTINGS.statusIntervalNanos();
@@ -79,6 +84,8 @@ final class StubTasks implements LocalTasks {
   private final EventLoop loop;
   private final Transport transport;
   private final Consumer<List<TaskReport>> reportListener;
+  private final LongConsumer progressAgeListener;
+  private final Map<TaskId, StubReceiver> receivers = new LinkedHashMap<>();
   private volatile List<TaskAssignment> tasks = List.of();
   private List<JobPlacement> jobs = List.of();
 
@@ -86,31 +93,37 @@ final class StubTasks implements LocalTasks {
       String address,
       EventLoop loop,
       Transport transport,
-      Consumer<List<TaskReport>> reportListener) {
+      Consumer<List<TaskReport>> reportListener,
+      LongConsumer progressAgeListener) {
+    this.progressAgeListener = progressAgeListener;
     this.loop = loop;
     this.transport = transport;
     this.reportListener = reportListener;
     outbox = new Outbox(new Endpoint(address, 0));
     scheduleAction(
         ThreadLocalRandom.current().nextLong(STATUS_INTERVAL_NANOS), this::repeatStatuses);
+    scheduleAction(RETRY_INTERVAL_NANOS, this::repeatSubscriptions);
   }
 
   void applyAssignment(HostAssignment assignment) {
     Set<TaskAssignment> previous = Set.copyOf(tasks);
     tasks = assignment.tasks();
     jobs = assignment.jobs();
+    updateReceivers();
     List<TaskAssignment> changed = tasks.stream().filter(task -> !previous.contains(task)).toList();
     if (changed.isEmpty()) {
       return;
     }
     reportListener.accept(
         changed.stream().map(task -> createReport(task, CheckpointRecord.NONE)).toList());
-    sendStatuses(changed);
-    scheduleAction(
-        RETRY_DELAY_NANOS, () -> sendStatuses(changed.stream().filter(tasks::contains).toList()));
     changed.stream()
         .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
         .forEach(this::scheduleCheckpointRecord);
+  }
+
+  void handlePacket(byte[] packet) {
+    long nowMillis = System.currentTimeMillis();
+    PacketFormat.readMessages(packet, message -> handleMessage(message, nowMillis));
   }
 
   /** Thread-safe. */
@@ -226,50 +239,59 @@ final class StubTasks implements LocalTasks {
     return jobs.stream().filter(job -> job.getTopology().id() == task.jobId()).findAny();
   }
 
+  private void handleMessage(Message message, long nowMillis) {
+    MessageHeader header = message.header();
+    if (header.type() != MessageType.DELTA_FRAME && header.type() != MessageType.DELTA_NOTICES) {
+      return;
+    }
+    SourceProgress progress = SourceProgress.decode(header.fields());
+    BiConsumer<TaskId, DeltaFrame> frameConsumer =
+        (target, frame) -> {
+          StubReceiver receiver = receivers.get(target);
+          long replacedMillis =
+              receiver == null ? 0 : receiver.applyFrame(header.sender().index(), frame, progress);
+          if (replacedMillis > 0) {
+            progressAgeListener.accept(nowMillis - replacedMillis);
+          }
+        };
+    if (header.type() == MessageType.DELTA_NOTICES) {
+      NoticeBatch.readNotices(message, frameConsumer);
+    } else {
+      frameConsumer.accept(message.target(), DeltaFrame.readFrom(message.payload()));
+    }
+  }
+
+  /** The benchmark has one job. */
+  private void updateReceivers() {
+    receivers.keySet().retainAll(tasks.stream().map(TaskAssignment::task).toList());
+    for (TaskAssignment task : tasks) {
+      TaskKind kind = task.task().kind();
+      StubReceiver known = receivers.get(task.task());
+      if ((kind == TaskKind.AGGREGATE || kind == TaskKind.PARTIAL)
+          && (known == null || known.getEpoch() != task.epoch())) {
+        findJob(task)
+            .map(job -> new StubReceiver(task, job.getTopology().countSources()))
+            .ifPresent(receiver -> receivers.put(task.task(), receiver));
+      }
+    }
+    sendStatuses((receiver, job) -> receiver.followSources(job, outbox));
+  }
+
+  private void repeatSubscriptions() {
+    sendStatuses((receiver, job) -> receiver.addUnansweredStatuses(job, outbox));
+    scheduleAction(RETRY_INTERVAL_NANOS, this::repeatSubscriptions);
+  }
+
   private void repeatStatuses() {
-    sendStatuses(tasks);
+    sendStatuses((receiver, job) -> receiver.addAllStatuses(job, outbox));
     scheduleAction(STATUS_INTERVAL_NANOS, this::repeatStatuses);
   }
 
-  private void sendStatuses(List<TaskAssignment> receivers) {
-    for (TaskAssignment receiver : receivers) {
-      TaskKind kind = receiver.task().kind();
-      if (kind == TaskKind.AGGREGATE || kind == TaskKind.PARTIAL) {
-        findJob(receiver).ifPresent(job -> addStatuses(job, receiver));
-      }
-    }
+  private void sendStatuses(BiConsumer<StubReceiver, JobPlacement> statusWriter) {
+    jobs.forEach(job -> receivers.values().forEach(each -> statusWriter.accept(each, job)));
     outbox.flush(
         (destination, packet) ->
             transport.sendPacket(destination.address(), destination.loop(), packet));
-  }
-
-  private void addStatuses(JobPlacement job, TaskAssignment receiver) {
-    MessageHeader header =
-        new MessageHeader(MessageType.DELTA_STATUS, receiver.jobId(), receiver.task());
-    long subscriptionId = ((2L * receiver.epoch() + 1) << Integer.SIZE) + 1;
-    for (int partition = 0; partition < job.getTopology().countSources(); partition++) {
-      TaskId source = TaskId.ofSource(partition);
-      Endpoint endpoint = job.getEndpoint(source);
-      if (endpoint != null) {
-        outbox.addMessage(
-            endpoint,
-            header,
-            source,
-            new DeltaStatus(
-                new Subscription(job.getEpoch(source), subscriptionId),
-                /* cursor= */ 0,
-                /* leaderEpoch= */ -1,
-                CREDIT_BYTES,
-                /* retainedCursor= */ 0,
-                DeltaStatus.NO_BACKUP,
-                DeltaStatus.NO_BACKUP,
-                /* isRecovering= */ false,
-                /* mayBeTruncated= */ false,
-                /* isCheckingVersions= */ false,
-                /* isRestoring= */ false,
-                /* slotPosition= */ null));
-      }
-    }
   }
 
   private void scheduleAction(long delayNanos, Runnable action) {

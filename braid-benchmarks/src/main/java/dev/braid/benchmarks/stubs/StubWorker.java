@@ -51,6 +51,7 @@ final class StubWorker {
    * @param stateUpdates wait for the control loop's spare time, because a real worker's heartbeat
    *     never waits while 999 others apply a change
    * @param grantDelayListener takes the nanoseconds from a heartbeat to each of its grants
+   * @param progressAgeListener takes the milliseconds that an edge's complete_through has reached
    */
   record Resources(
       List<String> coordinatorAddresses,
@@ -59,6 +60,7 @@ final class StubWorker {
       EventLoop dataLoop,
       Queue<Runnable> stateUpdates,
       LongConsumer grantDelayListener,
+      LongConsumer progressAgeListener,
       Executor executor,
       @Nullable NodeTls tls,
       NodeClient client,
@@ -89,7 +91,7 @@ final class StubWorker {
     Transport data = new Transport(dataLoop, resources.executor(), new TaskConnections(), tls);
     Transport control =
         new Transport(resources.controlLoop(), resources.executor(), new ControlConnections(), tls);
-    tasks = new StubTasks(address, dataLoop, data, this::reportTasks);
+    tasks = new StubTasks(address, dataLoop, data, this::reportTasks, resources.progressAgeListener());
     agent =
         new WorkerAgent(
             new ControlEnvironment(
@@ -240,6 +242,7 @@ final class StubWorker {
 
     @Override
     public boolean deliverPacket(int stream, byte[] packet) {
+      tasks.handlePacket(packet);
       return true;
     }
   }
