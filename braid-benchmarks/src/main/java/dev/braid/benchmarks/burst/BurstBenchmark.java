@@ -128,9 +128,7 @@ final class BurstBenchmark {
         lines.add(describeBrokerLoss(killNanos));
       }
       return new BenchmarkResult(
-          "burst",
-          lines,
-          verifier.verifyResults(cluster.openWorkerClients()));
+          "burst", lines, verifier.verifyResults(cluster.openWorkerClients()));
     }
   }
 

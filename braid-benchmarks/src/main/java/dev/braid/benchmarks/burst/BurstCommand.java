@@ -131,7 +131,12 @@ public final class BurstCommand implements Callable<Integer> {
           aggregateCount);
       BurstBenchmark.Schedule schedule =
           new BurstBenchmark.Schedule(
-              eventsPerSecond, burstEventsPerSecond, warmUp, steadyWindow, burstWindow, brokerLossWindow);
+              eventsPerSecond,
+              burstEventsPerSecond,
+              warmUp,
+              steadyWindow,
+              burstWindow,
+              brokerLossWindow);
       BenchmarkResult result = new BurstBenchmark(cluster, kafka, schedule, seed).runBenchmark();
       result.verification().examples().forEach(output::println);
       result.summaryLines().forEach(output::println);

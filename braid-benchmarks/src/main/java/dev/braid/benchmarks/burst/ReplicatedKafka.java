@@ -19,8 +19,8 @@ import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.NewTopic;
 
 /**
- * Brokers whose followers get one response in each replication round, with Kafka's default of
- * 1 MiB for a partition. That imitates busy brokers without using their CPU time.
+ * Brokers whose followers get one response in each replication round, with Kafka's default of 1 MiB
+ * for a partition. That imitates busy brokers without using their CPU time.
  */
 final class ReplicatedKafka implements Closeable {
   private final TemporaryDirectory directory;

@@ -98,7 +98,7 @@ record PhaseMeter(StubCluster cluster, PrintWriter output) {
             lines.stream().filter(line -> line.startsWith(StubProcess.LAPSE_PREFIX)).count(),
             findLongestDelayMillis(lines, StubProcess.GRANT_DELAY_PREFIX),
             findLongestDelayMillis(lines, StubProcess.DELAY_PREFIX),
- findLongestDelayMillis(lines, StubProcess.PROGRESS_AGE_PREFIX));
+            findLongestDelayMillis(lines, StubProcess.PROGRESS_AGE_PREFIX));
   }
 
   private static long findLongestDelayMillis(List<String> lines, String prefix) {

@@ -1,6 +1,5 @@
 package dev.braid.benchmarks.stubs;
 
-import java.util.concurrent.atomic.LongAccumulator;
 import dev.braid.cli.Braid;
 import dev.braid.cli.cluster.LoopbackPorts;
 import dev.braid.server.api.NodeClient;
@@ -24,6 +23,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,19 +1,14 @@
 package dev.braid.benchmarks.stubs;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
-import dev.braid.core.channel.NoticeBatch;
-import dev.braid.core.channel.PacketFormat;
-import dev.braid.core.channel.SourceProgress;
-import java.util.LinkedHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
-import dev.braid.base.runtime.Diagnosis;
-import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.NoticeBatch;
 import dev.braid.core.channel.Outbox;
-import dev.braid.core.channel.Subscription;
+import dev.braid.core.channel.PacketFormat;
+import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.StopProgress;
 import dev.braid.core.host.TaskAssignment;
@@ -41,6 +36,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.transport.Transport;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +45,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The tasks of a {@link StubWorker}. They report the states of real tasks. Owners and partial tasks

@@ -91,7 +91,8 @@ final class StubWorker {
     Transport data = new Transport(dataLoop, resources.executor(), new TaskConnections(), tls);
     Transport control =
         new Transport(resources.controlLoop(), resources.executor(), new ControlConnections(), tls);
-    tasks = new StubTasks(address, dataLoop, data, this::reportTasks, resources.progressAgeListener());
+    tasks =
+        new StubTasks(address, dataLoop, data, this::reportTasks, resources.progressAgeListener());
     agent =
         new WorkerAgent(
             new ControlEnvironment(

@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.RecordSizeLimit;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -18,7 +19,6 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  *          key length | key | value length | value | header count: 0
  * </pre>
  *
- * <p>A transaction's last record in each partition has the header {@link #INPUT_POSITIONS_HEADER}
- * instead of none.
+ * <p>The last record of each batch has the header {@link #INPUT_POSITIONS_HEADER} instead of none,
+ * because consumers may get a batch whose successor is never written.
  */
 final class BatchEncoder {
   static final byte[] INPUT_POSITIONS_HEADER = "braid.input".getBytes(StandardCharsets.UTF_8);
@@ -54,7 +54,7 @@ final class BatchEncoder {
   /** Those fields and the four varints at their longest. */
   private static final int MAX_RECORD_OVERHEAD_BYTES = ZERO_FIELD_BYTES + 4 * 5;
 
-  private final ProducerIdAndEpoch producer;
+  private final ProducerSequences sequences;
   private final long timestampMillis;
   private final int maxBatchBytes;
   private final int topicBatchBytes;
@@ -65,24 +65,27 @@ final class BatchEncoder {
   /** With a compressor, the records that are not in {@link #batch} yet. */
   private final ByteWriter block = new ByteWriter(0);
 
+  /** The size of each record's key and value. */
+  private final IntArrayList recordLengths = new IntArrayList();
+
   private long expectedRemainingBytes;
   private int decompressedBytes;
   private ByteWriter batch = new ByteWriter(0);
   private int batchRecordCount;
-  private int remainingRecordCount;
-
-  /** Every transaction has a new producer epoch, so its sequence numbers start at zero. */
+  private int encodedRecordCount;
   private int baseSequence;
 
   private BatchEncoder(
-      ProducerIdAndEpoch producer,
+      ProducerSequences sequences,
+      int partition,
       long timestampMillis,
       int topicBatchBytes,
       long expectedBytes,
       byte[] headers,
       @Nullable Lz4FrameWriter compressor) {
     this.compressor = compressor;
-    this.producer = producer;
+    this.sequences = sequences;
+    this.baseSequence = sequences.firstSequences().getOrDefault(partition, 0);
     this.timestampMillis = timestampMillis;
     this.maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
     this.topicBatchBytes = topicBatchBytes;
@@ -98,7 +101,7 @@ final class BatchEncoder {
   static Map<Integer, Queue<MemoryRecords>> encodeTransaction(
       UncommittedRecords records,
       int limitBytes,
-      ProducerIdAndEpoch producer,
+      ProducerSequences sequences,
       long timestampMillis,
       int partitionCount,
       BatchSizeLimit sizeLimit) {
@@ -113,7 +116,8 @@ final class BatchEncoder {
     IntFunction<BatchEncoder> createEncoder =
         partition ->
             new BatchEncoder(
-                producer,
+                sequences,
+                partition,
                 timestampMillis,
                 topicBatchBytes,
                 totalBytes / partitionCount,
@@ -122,7 +126,10 @@ final class BatchEncoder {
     records.readRecords(
         limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
-            encoders.computeIfAbsent(partition, createEncoder).remainingRecordCount++);
+            encoders
+                .computeIfAbsent(partition, createEncoder)
+                .recordLengths
+                .add(keyLength + valueLength));
     records.readRecords(
         limitBytes,
         (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
@@ -132,7 +139,9 @@ final class BatchEncoder {
     Map<Integer, Queue<MemoryRecords>> batchesByPartition = new HashMap<>();
     encoders.forEach(
         (partition, encoder) -> {
-          encoder.finishBatch();
+          if (encoder.batchRecordCount > 0) {
+            encoder.finishBatch();
+          }
           batchesByPartition.put(partition, encoder.batches);
         });
     return batchesByPartition;
@@ -161,8 +170,8 @@ final class BatchEncoder {
     return headers.toByteArray();
   }
 
-  private static int computeMaxRecordBytes(int keyLength, int valueLength, byte[] headers) {
-    return MAX_RECORD_OVERHEAD_BYTES + keyLength + valueLength + headers.length - NO_HEADERS.length;
+  private static int computeMaxRecordBytes(int keyAndValueLength, byte[] headers) {
+    return MAX_RECORD_OVERHEAD_BYTES + keyAndValueLength + headers.length - NO_HEADERS.length;
   }
 
   /** Returns the length of a record without headers. */
@@ -177,12 +186,11 @@ final class BatchEncoder {
 
   private void appendRecord(
       byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-    boolean hasHeaders =
-        --remainingRecordCount == 0
-            && EMPTY_HEADER.length + computeMaxRecordBytes(keyLength, valueLength, lastHeaders)
-                <= topicBatchBytes;
-    byte[] headers = hasHeaders ? lastHeaders : NO_HEADERS;
-    int maxRecordBytes = computeMaxRecordBytes(keyLength, valueLength, headers);
+    boolean canHaveHeaders =
+        EMPTY_HEADER.length + computeMaxRecordBytes(keyLength + valueLength, lastHeaders)
+            <= topicBatchBytes;
+    byte[] possibleHeaders = canHaveHeaders ? lastHeaders : NO_HEADERS;
+    int maxRecordBytes = computeMaxRecordBytes(keyLength + valueLength, possibleHeaders);
     if (compressor != null && block.size() + maxRecordBytes > Lz4FrameWriter.MAX_BLOCK_BYTES) {
       compressor.writeBlocks(block, batch);
     }
@@ -197,7 +205,14 @@ final class BatchEncoder {
         Lz4FrameWriter.writeHeader(batch);
       }
     }
-    decompressedBytes += maxRecordBytes;
+    encodedRecordCount++;
+    boolean isLast =
+        encodedRecordCount == recordLengths.size()
+            || !hasRoom(
+                computeMaxRecordBytes(keyLength + valueLength, NO_HEADERS)
+                    + computeMaxRecordBytes(recordLengths.getInt(encodedRecordCount), lastHeaders));
+    byte[] headers = isLast ? possibleHeaders : NO_HEADERS;
+    decompressedBytes += computeMaxRecordBytes(keyLength + valueLength, headers);
     ByteWriter output = compressor == null ? batch : block;
     output.writeSignedVarLong(
         computeRecordLength(batchRecordCount, keyLength, valueLength)
@@ -211,6 +226,9 @@ final class BatchEncoder {
     output.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
     output.writeBytes(bytes, valueOffset, valueLength);
     output.writeBytes(headers, 0, headers.length);
+    if (isLast && lastHeaders.length > NO_HEADERS.length && canHaveHeaders) {
+      finishBatch();
+    }
   }
 
   /** Assumes that the records which are not compressed yet will not shrink. */
@@ -237,17 +255,17 @@ final class BatchEncoder {
         TimestampType.CREATE_TIME,
         /* baseTimestamp= */ timestampMillis,
         /* maxTimestamp= */ timestampMillis,
-        producer.producerId,
-        producer.epoch,
+        sequences.producer().producerId,
+        sequences.producer().epoch,
         baseSequence,
-        /* isTransactional= */ true,
+        sequences.isTransactional(),
         /* isControlBatch= */ false,
         /* isDeleteHorizonSet= */ false,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         batchRecordCount);
     batches.add(MemoryRecords.readableRecords(buffer.rewind()));
     expectedRemainingBytes -= batch.size();
-    baseSequence += batchRecordCount;
+    baseSequence = DefaultRecordBatch.incrementSequence(baseSequence, batchRecordCount);
     batchRecordCount = 0;
     decompressedBytes = 0;
   }

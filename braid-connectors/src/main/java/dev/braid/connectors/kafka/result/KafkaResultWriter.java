@@ -27,15 +27,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A producer for {@code transaction.version=2} that has one transaction at a time, and gives up its
- * identity after any failure. Its state belongs to the client thread.
+ * identity after any failure. Within its {@link AppendWindow} it writes without transactions. Its
+ * state belongs to the client thread.
  */
 public final class KafkaResultWriter implements ResultWriter {
   /** The limit for each step of a request. It outlasts Kafka's default leader failover. */
@@ -65,6 +65,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final OtherWriterDetector otherWriters;
   private final WriterHealth health;
   private final WriterClaim claim;
+  private final AppendWindow appendWindow;
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
@@ -96,6 +97,7 @@ public final class KafkaResultWriter implements ResultWriter {
     this.otherWriters = new OtherWriterDetector(client);
     this.health = new WriterHealth(client.getTopic().name());
     this.claim = claim;
+    this.appendWindow = new AppendWindow(topic);
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
@@ -117,7 +119,7 @@ public final class KafkaResultWriter implements ResultWriter {
 
   /**
    * Fences the task's producers in every cluster, without a claim, also if the topic was replaced.
-   * It writes nothing.
+   * It writes no rows, and markers only if a producer may append without a transaction.
    */
   public CompletableFuture<?> fenceProducers() {
     return client
@@ -126,7 +128,11 @@ public final class KafkaResultWriter implements ResultWriter {
             () ->
                 checkTopic()
                     .thenCompose(ignored -> initializer.initializeProducer())
-                    .thenAccept(ignored -> {})
+                    .thenCompose(
+                        initialized ->
+                            appendWindow.isEnabled()
+                                ? commitEmptyTransaction(initialized).thenAccept(ignored -> {})
+                                : CompletableFuture.allOf())
                     .exceptionallyCompose(
                         failure ->
                             Futures.unwrapFailure(failure) instanceof PermanentFailureException
@@ -222,6 +228,7 @@ public final class KafkaResultWriter implements ResultWriter {
    */
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
+    appendWindow.close();
     return retryDelay
         .thenCompose(ignored -> checkTopic())
         .thenCompose(ignored -> repeatWhileOpen(claim::checkHeld))
@@ -341,9 +348,10 @@ public final class KafkaResultWriter implements ResultWriter {
     }
     long startNanos = System.nanoTime();
     Futures.handleOutcome(
-        createProtocol()
-            .skipReservedEpochs(identity)
-            .thenCompose(current -> writeTransaction(records, current)),
+        appendWindow.permitsAppend(endOffsets, startNanos)
+            ? appendRecords(records, identity)
+            : prepareTransaction(identity)
+                .thenCompose(current -> writeTransaction(records, current)),
         commit -> {
           hasLastCommitFailed = false;
           otherWriters.recordCommit();
@@ -366,17 +374,30 @@ public final class KafkaResultWriter implements ResultWriter {
         });
   }
 
+  /** Returns the identity for a transaction with rows. */
+  private CompletableFuture<ProducerIdAndEpoch> prepareTransaction(ProducerIdAndEpoch identity) {
+    TransactionProtocol protocol = createProtocol();
+    return (appendWindow.close() ? protocol.raiseEpoch(identity) : completedFuture(identity))
+        .thenCompose(protocol::skipReservedEpochs);
+  }
+
+  private CompletableFuture<Commit> appendRecords(
+      UncommittedRecords records, ProducerIdAndEpoch identity) {
+    return uploadRecords(records, appendWindow.getSequences(identity), clock.getMillis())
+        .thenApply(
+            upload -> {
+              checkNoOtherRecords(upload, previousEndOffset -> true);
+              records.removeRecords(upload.getRecordCounts());
+              appendWindow.recordAppend(upload.getRecordCounts());
+              return new Commit(identity, upload.getEndOffsets());
+            });
+  }
+
   private CompletableFuture<Commit> writeTransaction(
       UncommittedRecords records, ProducerIdAndEpoch identity) {
-    int limitBytes = limit.getLimitBytes();
+    long startNanos = System.nanoTime();
     long timestampMillis = clock.getMillis();
-    return checkTopic()
-        .thenApplyAsync(
-            batchLimit ->
-                BatchEncoder.encodeTransaction(
-                    records, limitBytes, identity, timestampMillis, partitions.length, batchLimit),
-            executors.encoder())
-        .thenComposeAsync(batches -> uploadBatches(records, batches), client.thread())
+    return uploadRecords(records, ProducerSequences.ofTransaction(identity), timestampMillis)
         .thenCompose(
             upload ->
                 upload
@@ -386,16 +407,42 @@ public final class KafkaResultWriter implements ResultWriter {
                     .thenApply(ignored -> upload))
         .thenCompose(
             upload -> {
-              checkFirstRecords(upload);
+              // A partition that was empty at the initialization has no marker of this writer, so
+              // its leader may since have accepted a predecessor's delayed request.
+              checkNoOtherRecords(upload, previousEndOffset -> previousEndOffset == 0);
               records.removeRecords(upload.getRecordCounts());
-              return createProtocol().commitTransaction(identity, upload.getEndOffsets());
+              return createProtocol()
+                  .commitTransaction(identity, upload.getEndOffsets())
+                  .thenApply(
+                      commit -> {
+                        // A successor writes its markers with the first id that is usable.
+                        if (upload.hasUsedTopicId()
+                            && coordinator.equals(initializer.getFirstCoordinator())) {
+                          appendWindow.open(commit.nextProducer(), startNanos);
+                        }
+                        return commit;
+                      });
             });
   }
 
+  private CompletableFuture<TransactionUpload> uploadRecords(
+      UncommittedRecords records, ProducerSequences sequences, long timestampMillis) {
+    int limitBytes = limit.getLimitBytes();
+    String transactionalId = sequences.isTransactional() ? coordinator.getTransactionalId() : null;
+    return checkTopic()
+        .thenApplyAsync(
+            batchLimit ->
+                BatchEncoder.encodeTransaction(
+                    records, limitBytes, sequences, timestampMillis, partitions.length, batchLimit),
+            executors.encoder())
+        .thenComposeAsync(
+            batches ->
+                uploadBatches(records, new TransactionUpload(client, transactionalId, batches)),
+            client.thread());
+  }
+
   private CompletableFuture<TransactionUpload> uploadBatches(
-      UncommittedRecords records, Map<Integer, Queue<MemoryRecords>> batches) {
-    TransactionUpload upload =
-        new TransactionUpload(client, coordinator.getTransactionalId(), batches);
+      UncommittedRecords records, TransactionUpload upload) {
     return (limit.isActive() ? upload.appendWithOneRequest() : upload.appendBatches())
         .whenComplete(
             (ignored, failure) -> {
@@ -407,16 +454,18 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   /**
-   * A partition that was empty at the initialization has no marker of this writer, so its leader
-   * may since have accepted a predecessor's delayed request.
+   * Fails unless the upload directly follows this writer's last record or marker, in each partition
+   * whose previous end offset matches {@code isChecked}.
    */
-  private void checkFirstRecords(TransactionUpload upload) {
+  private void checkNoOtherRecords(TransactionUpload upload, LongPredicate isChecked) {
     upload
         .getEndOffsets()
         .forEach(
             (partition, endOffset) -> {
-              if (endOffsets[Arrays.binarySearch(partitions, partition)] == 0
-                  && endOffset > upload.getRecordCounts().getOrDefault(partition, 0)) {
+              long previousOffset = endOffsets[Arrays.binarySearch(partitions, partition)];
+              if (isChecked.test(previousOffset)
+                  && endOffset
+                      > previousOffset + upload.getRecordCounts().getOrDefault(partition, 0)) {
                 throw new KafkaException(
                     "Another producer has written to "
                         + client.getTopic().describePartition(partition));

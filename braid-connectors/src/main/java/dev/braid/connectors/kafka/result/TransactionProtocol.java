@@ -59,6 +59,11 @@ final class TransactionProtocol {
                     .thenCompose(ignored -> commitTransaction(current, endOffsets)));
   }
 
+  /** Returns the next identity, without fencing a successor. No transaction may be open. */
+  CompletableFuture<ProducerIdAndEpoch> raiseEpoch(ProducerIdAndEpoch producer) {
+    return repeatAttempt(() -> coordinator.initializeProducer(producer));
+  }
+
   /** Returns the identity for a transaction with rows. No transaction may be open. */
   CompletableFuture<ProducerIdAndEpoch> skipReservedEpochs(ProducerIdAndEpoch producer) {
     return skipEpochs(producer, FIRST_RESERVED_EPOCH);
@@ -97,8 +102,7 @@ final class TransactionProtocol {
       ProducerIdAndEpoch producer, int firstSkippedEpoch) {
     return producer.epoch < firstSkippedEpoch
         ? completedFuture(producer)
-        : repeatAttempt(() -> coordinator.initializeProducer(producer))
-            .thenCompose(next -> skipEpochs(next, firstSkippedEpoch));
+        : raiseEpoch(producer).thenCompose(next -> skipEpochs(next, firstSkippedEpoch));
   }
 
   private <T> CompletableFuture<T> repeatAttempt(Supplier<CompletableFuture<T>> attempt) {

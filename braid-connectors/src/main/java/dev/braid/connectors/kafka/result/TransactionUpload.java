@@ -30,14 +30,19 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the batches of one transaction. A partition has one batch in flight, and its leader
- * recognizes a repeated batch by its sequence number, so every request can be retried.
+ * Appends the batches of one transaction, or of an append without one. A partition has one batch in
+ * flight, and its leader recognizes a repeated batch by its sequence number, so every request can
+ * be retried.
  */
 final class TransactionUpload {
   /** From this version on, the leader itself adds the partition to the transaction. */
   private static final short MIN_PRODUCE_VERSION = 12;
+
+  /** From this version on, a request names the topic by id, so a recreated topic refuses it. */
+  private static final short MIN_TOPIC_ID_VERSION = 13;
 
   private static final short ACKS_ALL = -1;
   private static final int TIMEOUT_MILLIS = 5000;
@@ -46,7 +51,7 @@ final class TransactionUpload {
   private static final Duration MAX_DURATION = Duration.ofSeconds(5);
 
   private final TopicClient client;
-  private final String transactionalId;
+  private final @Nullable String transactionalId;
   private final Map<Integer, Queue<MemoryRecords>> unacknowledgedBatches;
   private final Map<Integer, Long> endOffsets = new HashMap<>();
   private final Map<Integer, Integer> recordCounts = new HashMap<>();
@@ -54,8 +59,11 @@ final class TransactionUpload {
   private boolean wasThrottled;
   private boolean isTopicIdUnchecked;
 
+  /** {@code transactionalId} is null for batches that are not transactional. */
   TransactionUpload(
-      TopicClient client, String transactionalId, Map<Integer, Queue<MemoryRecords>> batches) {
+      TopicClient client,
+      @Nullable String transactionalId,
+      Map<Integer, Queue<MemoryRecords>> batches) {
     this.client = client;
     this.transactionalId = transactionalId;
     this.unacknowledgedBatches = batches;
@@ -112,6 +120,11 @@ final class TransactionUpload {
     return recordCounts;
   }
 
+  /** Returns whether every leader has addressed the topic by its id. */
+  boolean hasUsedTopicId() {
+    return !isTopicIdUnchecked;
+  }
+
   boolean wasThrottled() {
     return wasThrottled;
   }
@@ -144,7 +157,10 @@ final class TransactionUpload {
             .setTimeoutMs(TIMEOUT_MILLIS);
     data.topicData().add(topic);
     ProduceRequest.Builder request =
-        new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), data);
+        new ProduceRequest.Builder(
+            transactionalId == null ? MIN_TOPIC_ID_VERSION : MIN_PRODUCE_VERSION,
+            ApiKeys.PRODUCE.latestVersion(),
+            data);
     return client
         .thread()
         .sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS)

@@ -48,7 +48,7 @@ class BatchEncoderTest {
         BatchEncoder.encodeTransaction(
                 new UncommittedRecords(rows),
                 Integer.MAX_VALUE,
-                new ProducerIdAndEpoch(1, (short) 0),
+                ProducerSequences.ofTransaction(new ProducerIdAndEpoch(1, (short) 0)),
                 0,
                 1,
                 new BatchSizeLimit(new TopicSettings("compact", limitBytes, "lz4", false), false))

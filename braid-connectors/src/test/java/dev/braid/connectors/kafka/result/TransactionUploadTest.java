@@ -46,7 +46,7 @@ class TransactionUploadTest {
               BatchEncoder.encodeTransaction(
                   new UncommittedRecords(batch),
                   1000,
-                  new ProducerIdAndEpoch(1, (short) 0),
+                  ProducerSequences.ofTransaction(new ProducerIdAndEpoch(1, (short) 0)),
                   0,
                   1,
                   new BatchSizeLimit(
