@@ -43,4 +43,7 @@ Two faults of Kafka are now worse if a request of the predecessor is still under
 
 `bin/braid-benchmark burst --rate 3000 --burst-rate 10000 --warm-up 10s --steady 8s --burst 4s --replication-round 100ms --result-partitions 32 --parallelism 32`, on four cores. Every run was exact.
 
-RESULTS
+| Version | Steady p50 / p99 / max, ms | Burst p50 / p99 / max, ms |
+| --- | --- | --- |
+| Transactions | 1,249 / 1,939 / 2,340 | 1,273 / 1,838 / 1,985 |
+| Appends, on five brokers in place of three | 347 / 680 / 876 | 278 / 513 / 653 |
