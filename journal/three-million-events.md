@@ -28,3 +28,9 @@ The job had 200 partitions and 5,174 tasks, and started in 10 s. The load was 3M
 - **The topic's p99 was 1.4 to 2 s,** and 5.5 s in the burst, with a median of 0.6 s. The hosts stole over half of the time of some brokers, for minutes.
 
 I had expected the source workers to be the limit. They were nearly idle.
+
+## The second run: 40,000 tasks and seeded state
+
+Since the first run, the store has a budget, the cluster state one writer at a time, and the sinks append without transactions. Do those remove its failures? Can 16 MinIO servers take the seeding, the start and the
+checkpoints of 39,000 owners, and how many minutes does the seeding take? Can one coordinator's tunnel carry the heartbeats of 2,000 workers? None of that has run on separate machines, and each could end the large run before its load.
+The cluster has the full load, tasks and store, but 358 workers, on 111 machines with 588 cores.
