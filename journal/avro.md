@@ -44,3 +44,23 @@ totals of half a file, so it frames the blocks itself. The test that damages ran
 ## Tests
 
 The simulated registry gives an id another schema as soon as it is stored, so the ordinary checkers find any decoding that bypasses the store.
+
+Of the simulation's seeds with Avro, 100 with faults and 40 with damage passed. A helper that did not write the code checked it with records of fastavro, and found three things:
+
+- The warm-up opened its partition without `SchemaConnectors`, so it crashed with "has not been resolved". A rejection in place of that exception would have hidden the bug.
+- The sample of a job from `--from` was decoded with the registry's changed schemas, and gave a false warning. Such a job now has no sample.
+- A source that restarts while a schema is missing takes Kafka's end offset as its head, and cannot reach it. Recovering owners then wait. This is [still open](open-problems.md).
+
+## Measurements
+
+Apicurio Registry 2.3.1 served a schema with a reference to an enum. Two workers read a backlog of 20 million events of the main job, without sinks, with the broker on the same 4 cores.
+All runs were exact, also after the registry was stopped and a worker killed. The JVMs were still warming up in the first two pairs, which favours Avro as the second of each.
+
+| Pair | JSON | Avro |
+| --- | --- | --- |
+| 1 | 10.6 s, 29.8 s of CPU | 8.3 s, 22.1 s |
+| 2 | 8.1 s, 23.4 s | 6.3 s, 17.0 s |
+| 3 | 5.8 s, 15.7 s | 5.5 s, 15.2 s |
+| 4 | 5.4 s, 15.3 s | 5.0 s, 13.6 s |
+
+Apache Avro's `GenericDatumReader` with a reused record took 140 ns for such an event once it was warm, before any conversion. So speed alone would not have excluded it.

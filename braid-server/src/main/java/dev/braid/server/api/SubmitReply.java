@@ -21,13 +21,25 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
   static List<String> checkInputSample(JobTopology job, TopicAdministrator topics) {
     JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
     SampleCheck check = new SampleCheck(plan);
+    JobOrigin origin = job.origin();
+    // The registry may no longer have the schemas that such a job inherits.
+    if (plan.source().readsAvro()
+        && job.countGroups() == 1
+        && origin != null
+        && origin.inheritsSchemas()) {
+      return listDeletedInput(job).toList();
+    }
     List<String> schemaWarnings = InputSample.readSample(plan.source(), job.input(), topics, check);
     return Stream.concat(
-            IntStream.range(0, plan.source().listTopics().size())
-                .mapToObj(topicIndex -> describeDeletedInput(job, topicIndex))
-                .flatMap(Optional::stream),
+            listDeletedInput(job),
             Stream.concat(schemaWarnings.stream(), check.listWarnings().stream()))
         .toList();
+  }
+
+  private static Stream<String> listDeletedInput(JobTopology job) {
+    return IntStream.range(0, job.plan().source().listTopics().size())
+        .mapToObj(topicIndex -> describeDeletedInput(job, topicIndex))
+        .flatMap(Optional::stream);
   }
 
   /** An import, or a {@code start_from} other than the earliest offset, needs no deleted record. */

@@ -145,9 +145,13 @@ public final class WorkerNode {
             taskTransport,
             runtime.networkLoop,
             hostLoops.stream().map(HostLoop::loop).toList());
+    EventLoop warmUpLoop = runtime.startLoop("warm-up");
     warmUp =
         new WorkerWarmUp(
-            runtime.startLoop("warm-up"), kafka, runtime.objectStore.createReadWarmUp());
+            warmUpLoop,
+            new SchemaConnectors(
+                kafka.createConnectors(warmUpLoop), createSchemaEnvironment(warmUpLoop)),
+            runtime.objectStore.createReadWarmUp());
     // Opened last, so it closes first: the coordinators must not restart stopping tasks here.
     heartbeatLoop = runtime.startLoop("heartbeat");
     agent =

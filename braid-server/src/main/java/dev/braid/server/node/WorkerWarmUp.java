@@ -1,7 +1,7 @@
 package dev.braid.server.node;
 
 import dev.braid.base.runtime.Clock;
-import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.connector.Connectors;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.placement.ClusterState;
@@ -40,9 +40,9 @@ final class WorkerWarmUp {
   private long pauseEndNanos = Long.MIN_VALUE;
   private volatile long handoverDelayEndNanos = Long.MIN_VALUE;
 
-  WorkerWarmUp(EventLoop loop, KafkaConnectors kafka, Optional<WarmUp> storeWarmUp) {
+  WorkerWarmUp(EventLoop loop, Connectors connectors, Optional<WarmUp> storeWarmUp) {
     this.loop = loop;
-    recovery = new RecoveryWarmUp(kafka.createConnectors(loop));
+    recovery = new RecoveryWarmUp(connectors);
     unfinishedWarmUps.add(recovery);
     storeWarmUp.ifPresent(unfinishedWarmUps::add);
     loop.setStateMachine(this::step);

@@ -89,6 +89,9 @@ class AvroIT {
         () ->
             assertThat(getStatus("carts").toString())
                 .contains("schema_unavailable", "needs schema id 1", "status 404"));
+    BraidScript.Result update = submitJob("carts", registry, "--update");
+    assertThat(update.expectSuccess() + update.errors())
+        .contains("a sampled record has schema id 1");
     movedRegistry.setSchema(0, SCHEMAS.get(1));
     movedRegistry.setSchema(1, SCHEMAS.get(1));
     submitJob("carts", movedRegistry, "--update").expectSuccess();
@@ -109,7 +112,7 @@ class AvroIT {
     braid.runCommand("cancel", "carts", "--delete-state").expectSuccess();
     sendCarts(2);
     BraidScript.Result submission = submitJob("restored", movedRegistry, "--from", copy);
-    assertThat(submission.expectSuccess() + submission.errors()).contains("cannot be reached");
+    assertThat(submission.expectSuccess() + submission.errors()).doesNotContain("warning");
     waitUntilExact("restored");
     assertThat(braid.runCommand("schemas", "restored").expectSuccess())
         .hasLineCount(3)
