@@ -45,7 +45,7 @@ import java.util.function.Function;
 
 /** The wire format: format version, cluster id, sender address, message type, and the fields. */
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 8;
+  private static final int FORMAT_VERSION = 9;
 
   /** A message's type on the wire is the index of its format here. */
   private static final List<Format<?>> FORMATS =

@@ -25,10 +25,17 @@ import java.util.stream.Collectors;
 final class EarlySuccessorPlanner {
   private record Plan(Set<Integer> sessionIds, List<TaskPlacement> nextEpochs, long expiryNanos) {}
 
+  /**
+   * A plan reads all placements, and among thousands of workers one is often late. So plans are 200
+   * ms apart with 40,000 tasks, which is a third of their lead.
+   */
+  private static final long SPACING_PER_TASK_NANOS = 5_000;
+
   private final Clock clock;
   private final ControlSettings settings;
   private final FailureDetector detector;
   private final List<Plan> plans = new ArrayList<>();
+  private long nextPlanNanos = Long.MIN_VALUE;
 
   EarlySuccessorPlanner(Clock clock, ControlSettings settings, FailureDetector detector) {
     this.clock = clock;
@@ -42,6 +49,9 @@ final class EarlySuccessorPlanner {
   void maybeSendPlan(ClusterState state, Consumer<StateDraft> placeTasks, Messenger messenger) {
     long now = clock.getNanos();
     plans.removeIf(plan -> plan.expiryNanos() <= now);
+    if (now < nextPlanNanos) {
+      return;
+    }
     Set<Integer> plannedIds = new HashSet<>();
     plans.forEach(plan -> plannedIds.addAll(plan.sessionIds()));
     long leadNanos = settings.getEarlySuccessorLeadNanos();
@@ -57,6 +67,9 @@ final class EarlySuccessorPlanner {
       // An overload or this coordinator's own network is the likelier cause.
       return;
     }
+    long taskCount =
+        state.listRunningJobs().stream().mapToLong(job -> job.getTopology().countTasks()).sum();
+    nextPlanNanos = now + taskCount * SPACING_PER_TASK_NANOS;
     StateDraft draft = new StateDraft(state);
     draft.revokeSessions(silent);
     placeTasks.accept(draft);

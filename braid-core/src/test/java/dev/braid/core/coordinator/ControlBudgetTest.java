@@ -6,6 +6,9 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.MessageCodec;
+import dev.braid.core.health.WorkerHealth;
+import dev.braid.core.lease.LeaseStatus;
+import dev.braid.core.lease.SendTime;
 import dev.braid.core.placement.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +124,27 @@ class ControlBudgetTest {
     cluster.runUntil(joining.agent::isReady, 1_000);
     assertThat(joining.agent.getClusterState().getHeader().lastSessionId())
         .isEqualTo(WORKER_COUNT + 1);
+  }
+
+  @Test
+  void gapsAndTheAgeOfHealthReportsIncludeTheLongerInterval() {
+    ClusterState state = cluster.getCoordinator().getClusterState();
+    SessionHealth health = new SessionHealth(1, 0);
+    health.recordHeartbeat(createHeartbeat(0), state, 0);
+
+    health.recordHeartbeat(createHeartbeat(410), state, TestScheduler.toNanos(410));
+    assertThat(health.countFaultSigns(TestScheduler.toNanos(410))).isZero();
+    assertThat(health.isRecent(TestScheduler.toNanos(410 + 690))).isTrue();
+    assertThat(health.isRecent(TestScheduler.toNanos(410 + 700))).isFalse();
+
+    health.recordHeartbeat(createHeartbeat(830), state, TestScheduler.toNanos(830));
+    assertThat(health.countFaultSigns(TestScheduler.toNanos(830))).isOne();
+  }
+
+  private static ControlMessage.Heartbeat createHeartbeat(long sendMillis) {
+    SendTime sendTime = new SendTime(TestScheduler.toNanos(sendMillis), sendMillis);
+    return new ControlMessage.Heartbeat(
+        1, sendTime, 0, 0, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN);
   }
 
   private long countReceivedBytes() {
