@@ -59,3 +59,19 @@ would end 16 workers, where it now ends 9. The warm-up copies a running job on e
 On a machine at three times its cores' load, `CrashingTaskIT` once lost all three workers. The first worker logged the leaking task, but the stored
 records show that its report never arrived. The probable cause is that the report found no heap: a thread made one attempt, and three failed threads had
 released all reserves at once. A thread now makes three attempts, there are five reserves, and a dropped report is sent again. I did not reproduce the failure.
+
+## The kernel's OOM killer
+
+A function that leaks memory outside the heap gets its worker a SIGKILL, which leaves no time for a report.
+
+| Option | Result |
+| --- | --- |
+| The exit watcher reads the control group's `oom_kill` counter, and a mapped file with the running function | Not built. Where the kernel kills a whole control group, the watcher dies too. |
+| Report when memory is nearly exhausted | Not built. It needs the limits of both versions of control groups, and a fast leak crosses the last tenth between two samples. |
+| Charge the growth to whichever function a sample finds running | Not built. A slow function on the same event loop would be blamed. |
+| Charge the growth by each step's page faults, and report early, as for a heap that fills | Chosen |
+
+The growth is that of the anonymous resident memory beyond the committed heap and an allowance for the JVM. Faults are counted only while there is such an excess, and only a worker with functions takes samples.
+So a leak is missed if the worker's limit leaves it less than the threshold, if it reaches the limit within about 200 ms, or if it is on a thread that the function has started.
+
+`CrashingTaskIT` leaks 1 GB and then sends its own worker a SIGKILL. The kernel's killer itself has not been tested.

@@ -43,6 +43,7 @@ import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.FunctionCallTracker;
 import dev.braid.server.runtime.IdleCpuMeter;
+import dev.braid.server.runtime.NativeLeakMonitor;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
@@ -98,11 +99,13 @@ public final class WorkerNode {
   private final OffsetCommitter offsetCommitter;
   private final ExitWatcher exitWatcher;
   private final TaskAttribution attribution = new TaskAttribution(HEAP_BYTES / 4);
+  private final NativeLeakMonitor nativeLeaks = new NativeLeakMonitor(attribution);
   private boolean hasProbedStore;
 
   private WorkerNode(WorkerOptions options, NodeResources resources) throws IOException {
     runtime = new NodeRuntime(options.node(), options.rack(), resources);
     runtime.functions.setCallListener(new FunctionCallTracker(attribution, runtime.watchdog));
+    resources.addResource(nativeLeaks);
     attribution.setStartListener(this::prepareCrashReport);
     exitWatcher = resources.addResource(new ExitWatcher(runtime.info.id(), runtime.createSigner()));
     kafka =
@@ -342,6 +345,11 @@ public final class WorkerNode {
       exitWatcher.setCrashReport(
           TaskAttribution.formatLabel(task),
           agent.encodeCrashReport(task, "the JVM crashed while it called a function"));
+      // Such a report counts only if this worker is lost soon after.
+      nativeLeaks.maybeStartSampling(
+          leakingTask ->
+              heartbeatLoop.execute(
+                  () -> agent.reportCrash(leakingTask, "a function was filling native memory")));
     }
   }
 

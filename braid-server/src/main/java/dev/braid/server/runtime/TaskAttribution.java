@@ -10,6 +10,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.TaskPlacement;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -54,6 +55,9 @@ public final class TaskAttribution implements TaskExecutors {
 
   private volatile Consumer<TaskAssignment> startListener = task -> {};
 
+  /** Counting them costs two reads of /proc for each step that calls a function. */
+  private volatile boolean countsPageFaults;
+
   public TaskAttribution(long thresholdBytes) {
     this.thresholdBytes = thresholdBytes;
   }
@@ -76,7 +80,22 @@ public final class TaskAttribution implements TaskExecutors {
    * that the JVM's error file has after a native crash. Returns false if no task is running.
    */
   boolean labelCurrentThread() {
-    return ownActivity.get().labelThread();
+    return ownActivity.get().labelThread(countsPageFaults);
+  }
+
+  void setCountsPageFaults(boolean countsPageFaults) {
+    this.countsPageFaults = countsPageFaults;
+  }
+
+  /** Returns the page faults of each task's steps with a function call, since the previous call. */
+  Map<TaskAssignment, Long> collectPageFaults() {
+    List.copyOf(activities.values())
+        .forEach(activity -> activity.chargePageFaults(countsPageFaults));
+    Map<TaskAssignment, Long> faultCounts = new HashMap<>();
+    for (TrackedTask task : List.copyOf(tasks)) {
+      faultCounts.put(task.assignment, task.pageFaultCount.getAndSet(0));
+    }
+    return faultCounts;
   }
 
   /** Returns an executor whose work and callbacks count for the task that submits them. */
@@ -203,6 +222,8 @@ public final class TaskAttribution implements TaskExecutors {
     /** Since the last sample. */
     final AtomicLong allocatedBytes = new AtomicLong();
 
+    final AtomicLong pageFaultCount = new AtomicLong();
+
     /** Includes garbage, except directly after the full collection that precedes an exhaustion. */
     long minHeldBytes;
 
@@ -264,19 +285,27 @@ public final class TaskAttribution implements TaskExecutors {
 
   private static final class ThreadActivity {
     final long threadId = Thread.currentThread().getId();
+    private final Path statFile = KernelCounters.findOwnStatFile();
     private @Nullable TrackedTask task;
     private long chargedBytes;
+
+    /** The thread's page faults at the last charge, or -1 while they are not counted. */
+    private long chargedFaultCount = -1;
+
     private long callStartBytes;
     private int sampleCount;
 
     /** Null while the thread's name has no label. */
-    private @Nullable String unlabeledName;
+    private volatile @Nullable String unlabeledName;
 
     /** Needs no lock, because only the calling thread changes its task. */
-    boolean labelThread() {
+    boolean labelThread(boolean countsPageFaults) {
       if (task != null && unlabeledName == null) {
         unlabeledName = Thread.currentThread().getName();
         Thread.currentThread().setName(unlabeledName + " " + task.label);
+        if (countsPageFaults) {
+          chargePageFaults(true);
+        }
       }
       return task != null;
     }
@@ -289,6 +318,7 @@ public final class TaskAttribution implements TaskExecutors {
     synchronized @Nullable TrackedTask switchTask(@Nullable TrackedTask next) {
       chargeAllocations(THREADS.getCurrentThreadAllocatedBytes());
       if (unlabeledName != null) {
+        chargePageFaults(false);
         Thread.currentThread().setName(unlabeledName);
         unlabeledName = null;
       }
@@ -297,6 +327,17 @@ public final class TaskAttribution implements TaskExecutors {
       callStartBytes = chargedBytes;
       sampleCount = 0;
       return previous;
+    }
+
+    /** Charges the faults that were counted, and goes on counting if {@code continuesCounting}. */
+    synchronized void chargePageFaults(boolean continuesCounting) {
+      if (task != null && unlabeledName != null && (continuesCounting || chargedFaultCount >= 0)) {
+        long faultCount = KernelCounters.readMinorFaultCount(statFile);
+        if (chargedFaultCount >= 0) {
+          task.pageFaultCount.addAndGet(Math.max(0, faultCount - chargedFaultCount));
+        }
+        chargedFaultCount = continuesCounting ? faultCount : -1;
+      }
     }
 
     synchronized void countSample() {

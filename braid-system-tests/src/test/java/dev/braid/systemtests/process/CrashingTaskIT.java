@@ -33,12 +33,30 @@ class CrashingTaskIT {
             switch (Files.readString(Path.of(arguments.getString(0)))) {
               case "leak" -> { while (true) LEAK.add(new byte[1000]); }
               case "array" -> LEAK.add(new byte[1 << 30]);
+              case "native" -> leakUntilKilled();
               default -> System.exit(1);
             }
           } catch (java.io.IOException noDefect) {
             // The test has removed the defect.
           }
           return 1L;
+        }
+        /** Takes 1 GB outside the heap, and then gets SIGKILL, as from the kernel's OOM killer. */
+        static void leakUntilKilled() throws java.io.IOException {
+          try {
+            Class<?> type = Class.forName("sun.misc.Unsafe");
+            var field = type.getDeclaredField("theUnsafe");
+            field.setAccessible(true);
+            for (int count = 0; count < 100; count++) {
+              Object address = type.getMethod("allocateMemory", long.class).invoke(field.get(null), 10_000_000L);
+              type.getMethod("setMemory", long.class, long.class, byte.class)
+                  .invoke(field.get(null), address, 10_000_000L, (byte) 1);
+              Thread.sleep(20);
+            }
+            new ProcessBuilder("sh", "-c", "kill -KILL " + ProcessHandle.current().pid()).start().waitFor();
+          } catch (ReflectiveOperationException | InterruptedException failure) {
+            throw new IllegalStateException(failure);
+          }
         }
       }""";
 
@@ -64,7 +82,12 @@ class CrashingTaskIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"leak, OutOfMemoryError", "array, OutOfMemoryError", "exit, System.exit"})
+  @CsvSource({
+    "leak, OutOfMemoryError",
+    "array, OutOfMemoryError",
+    "exit, System.exit",
+    "native, native memory"
+  })
   void taskFailsWithItsCauseAndTheOtherJobRuns(String defect, String expectedCause)
       throws Exception {
     Path defectFile = Files.writeString(braid.directory().resolve(defect + ".txt"), defect);
