@@ -866,7 +866,7 @@ components:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
                   takeover_blocked, lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
-                  results_stalled, schema_unavailable]
+                  results_stalled, schema_unavailable, falling_behind]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }
@@ -890,6 +890,7 @@ components:
         lag_offsets: { $ref: "#/components/schemas/OptionalCount" }
         complete_through: { type: [string, "null"], format: date-time }
         records_read: { $ref: "#/components/schemas/OptionalCount" }
+        records_per_second: { $ref: "#/components/schemas/OptionalCount" }
         rejected_count: { type: [integer, "null"], format: int64, description: Records that any view has rejected. Each counts once. Null if unknown. }
         rejected_count_lower_bound: { type: integer, format: int64 }
         rejected_count_is_current: { type: boolean }
@@ -1061,6 +1062,7 @@ components:
               state: { enum: [live, quarantined, draining, drained, suspected, revoked] }
               loop_count: { type: integer }
               task_count: { type: integer }
+              utilization_percent: { $ref: "#/components/schemas/OptionalCount" }
         coordinators:
           type: array
           items:
@@ -1071,6 +1073,15 @@ components:
               url: { type: string }
               state: { enum: [live, unreachable] }
         storage_is_reachable: { type: boolean }
+        load:
+          description: How busy the live workers are. It is null until one has reported its load.
+          type: [object, "null"]
+          properties:
+            busiest_worker: { type: string }
+            busiest_utilization_percent: { type: integer }
+            mean_utilization_percent: { type: integer }
+            needs_more_workers: { type: boolean }
+            message: { type: string }
 
     Overview:
       type: object

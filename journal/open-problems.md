@@ -116,6 +116,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Dashboard
 
+- A source whose function takes milliseconds for each record advances less often than every 20 s under overload, and is reported as `source_stalled` in place of `falling_behind`.
 - The page [omits or misreports](bugs/dashboard-misleads.md) a null key's owner, and faults around a coordinator's restart or pause.
 - The cluster stores no expected worker count. The header misses a lost worker that ran none of the selected job's tasks, or that was
   lost before the answering coordinator started.

@@ -24,6 +24,7 @@ public final class StatusCommand implements Runnable {
     "state",
     "running_task_count",
     "task_count",
+    "records_per_second",
     "lag_offsets",
     "rejected_count",
     "complete_through"
@@ -76,8 +77,19 @@ public final class StatusCommand implements Runnable {
 
   private static void printCluster(JsonNode status, PrintWriter output) {
     output.println("Workers:");
-    Table.ofObjects(status.path("workers"), "id", "rack", "state", "task_count", "url")
+    Table.ofObjects(
+            status.path("workers"),
+            "id",
+            "rack",
+            "state",
+            "task_count",
+            "utilization_percent",
+            "url")
         .print(output);
+    if (status.hasNonNull("load")) {
+      output.println();
+      output.println(status.path("load").path("message").asText());
+    }
     printSection("Coordinators", status.path("coordinators"), output, "address", "state");
     printSection("Jobs", status.path("jobs"), output, JOB_FIELDS);
     status.path("jobs").forEach(job -> printProblems(job, output));

@@ -1,8 +1,10 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.core.load.Utilization;
 import dev.braid.core.placement.NodeInfo;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's members, as one coordinator sees them. */
 public record ClusterStatus(
@@ -15,9 +17,17 @@ public record ClusterStatus(
   /** A coordinator that has registered. */
   public record CoordinatorStatus(NodeInfo node, boolean isReachable) {}
 
-  /** A worker's session. A revoked one is listed until it is fenced. */
+  /**
+   * A worker's session. A revoked one is listed until it is fenced. {@code utilization} is null
+   * before its first load report.
+   */
   public record WorkerStatus(
-      NodeInfo node, int session, int loopCount, WorkerState state, int taskCount) {}
+      NodeInfo node,
+      int session,
+      int loopCount,
+      WorkerState state,
+      int taskCount,
+      @Nullable Utilization utilization) {}
 
   /** The life cycle of a session. */
   public enum WorkerState {

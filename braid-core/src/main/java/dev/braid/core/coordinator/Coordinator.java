@@ -205,7 +205,8 @@ public final class Coordinator {
     queries =
         new StatusQueries(
             replica,
-            new StatusView(detector, peers, reports, preloads, planner::isQuarantined),
+            new StatusView(
+                detector, peers, reports, preloads, planner.getLoads(), planner::isQuarantined),
             detector,
             takeover,
             recoveries,

@@ -128,6 +128,10 @@ final class Planner {
     return health.isQuarantined(sessionId);
   }
 
+  LoadTable getLoads() {
+    return loads;
+  }
+
   void handleWriteNotice() {
     checkpointRecords.handleWriteNotice();
   }

@@ -14,6 +14,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.LoadTable;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
@@ -36,6 +37,7 @@ final class StatusView {
   private final PeerTracker peers;
   private final ReportTable reports;
   private final PreloadTable preloads;
+  private final LoadTable loads;
   private final IntPredicate isQuarantined;
 
   /** The last description of each job's tasks, which stays valid while {@link #inputs} do. */
@@ -55,11 +57,13 @@ final class StatusView {
       PeerTracker peers,
       ReportTable reports,
       PreloadTable preloads,
+      LoadTable loads,
       IntPredicate isQuarantined) {
     this.detector = detector;
     this.peers = peers;
     this.reports = reports;
     this.preloads = preloads;
+    this.loads = loads;
     this.isQuarantined = isQuarantined;
   }
 
@@ -172,7 +176,12 @@ final class StatusView {
       state = WorkerState.QUARANTINED;
     }
     return new WorkerStatus(
-        session.getNode(), session.id(), session.registration().loopCount(), state, taskCount);
+        session.getNode(),
+        session.id(),
+        session.registration().loopCount(),
+        state,
+        taskCount,
+        loads.findUtilization(session.id()));
   }
 
   private TaskStatus describeTask(

@@ -46,7 +46,9 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     /** A task gets neither events nor a later {@code complete_through} from one of its senders. */
     RESULTS_STALLED,
     /** A source cannot get the Avro schema of its next record. */
-    SCHEMA_UNAVAILABLE;
+    SCHEMA_UNAVAILABLE,
+    /** All tasks run and advance, but the results are old. */
+    FALLING_BEHIND;
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {

@@ -58,7 +58,8 @@ public enum TaskMetric {
       "Time since the last refresh of the backup began, or without one since the epoch's start."),
   RESTORE_PENDING_BYTES(false, "Bytes of the restored checkpoint that are not downloaded yet."),
   UNCACHED_BYTES(false, "Bytes of the current runs that the disk cache has lost or refused."),
-  RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch.");
+  RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch."),
+  POSITION_TIME_MILLIS(false, "Wall time at which the source's position was measured.");
 
   private final boolean isCounter;
   private final String description;

@@ -3,6 +3,7 @@ package dev.braid.core.placement;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.load.LoadMeasurement;
 import dev.braid.core.load.TaskLoad;
+import dev.braid.core.load.Utilization;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadTable {
   /** A worker above this utilization is overloaded. */
-  static final double OVERLOAD_UTILIZATION = 0.8;
+  public static final double OVERLOAD_UTILIZATION = 0.8;
 
   /** Speeds within this factor of the median count as equal, since the measurement is noisy. */
   private static final double SPEED_TOLERANCE = 1.5;
@@ -36,7 +37,10 @@ public final class LoadTable {
 
   /** {@code overloadStartNanos} is {@link Clock#NEVER} while the worker is not overloaded. */
   private record MeasuredWorker(
-      LoadMeasurement measurement, long overloadStartNanos, boolean isMachineBusy) {}
+      LoadMeasurement measurement,
+      Utilization utilization,
+      long overloadStartNanos,
+      boolean isMachineBusy) {}
 
   private final Clock clock;
   private final IntToLongFunction measureMembershipNanos;
@@ -64,6 +68,7 @@ public final class LoadTable {
         sessionId,
         new MeasuredWorker(
             measurement,
+            Utilization.ofMeasurement(measurement),
             isOverloaded ? clock.getNanos() - measureOverloadNanos(sessionId) : Clock.NEVER,
             utilization + measurement.foreignUtilization() > OVERLOAD_UTILIZATION));
     for (TaskLoad task : measurement.tasks()) {
@@ -107,6 +112,11 @@ public final class LoadTable {
   /** Returns whether the session has lacked CPU time within {@link #CONTENTION_NANOS}. */
   public boolean isContended(int sessionId) {
     return clock.getNanos() < contentionEndNanosBySession.getOrDefault(sessionId, Long.MIN_VALUE);
+  }
+
+  public @Nullable Utilization findUtilization(int sessionId) {
+    MeasuredWorker worker = workers.get(sessionId);
+    return worker == null ? null : worker.utilization();
   }
 
   @Nullable LoadMeasurement findWorker(int sessionId) {

@@ -346,6 +346,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return;
     }
     values.put(TaskMetric.POSITION, JobOffsets.toKafkaOffset(reader.getPosition()));
+    values.put(TaskMetric.POSITION_TIME_MILLIS, context.getWallMillis());
     values.put(TaskMetric.RECORDS_READ, reader.getRecordCount());
     values.put(TaskMetric.RECORDS_READ_IN_PARALLEL, reader.getChunkRecordCount());
     values.put(TaskMetric.TRUNCATION_CHECKS, truncationCheckCount);

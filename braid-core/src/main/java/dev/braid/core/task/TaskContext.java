@@ -111,6 +111,11 @@ public final class TaskContext {
     return services.clock().getNanos();
   }
 
+  /** Returns the worker's unconfirmed wall time, which may serve only statistics. */
+  public long getWallMillis() {
+    return services.clock().getWallMillis();
+  }
+
   public Lease getLease() {
     return lease;
   }

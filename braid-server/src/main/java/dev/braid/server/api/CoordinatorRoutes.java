@@ -262,7 +262,8 @@ public final class CoordinatorRoutes {
                     job,
                     statistics,
                     entries,
-                    deliveries.updateDelivery(job, statistics, cluster.isStoreReachable())));
+                    deliveries.updateDelivery(
+                        job, statistics, cluster, System.currentTimeMillis())));
   }
 
   private CompletableFuture<Observation> observeJob(String name) {

@@ -4,9 +4,9 @@ import dev.braid.core.coordinator.JobStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Whether a job delivers its results, and how far behind each result topic is. */
-record Delivery(List<Problem> problems, List<SinkLag> sinks) {
-  static final Delivery UNKNOWN = new Delivery(List.of(), List.of());
+/** Whether a job delivers its results, how far behind each result topic is, and its input rate. */
+record Delivery(List<Problem> problems, List<SinkLag> sinks, @Nullable Long recordsPerSecond) {
+  static final Delivery UNKNOWN = new Delivery(List.of(), List.of(), null);
 
   /**
    * All problems of one cause, described by the one that has lasted longest.

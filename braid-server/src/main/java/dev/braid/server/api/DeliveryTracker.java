@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.core.coordinator.ClusterStatus;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.job.DeliveryProblem;
@@ -29,11 +30,15 @@ import java.util.stream.Collectors;
 public final class DeliveryTracker {
   private record Entry(Delivery delivery, Map<TaskId, TaskStatistics> affectedTasks) {}
 
+  /** What is derived from a job's successive statistics. Its own lock guards it. */
+  private record Trends(InputRateMeter inputRate, StalenessMonitor staleness) {}
+
   private static final int MAX_LOSSES_IN_MESSAGE = 8;
   private static final Entry NO_ENTRY = new Entry(Delivery.UNKNOWN, Map.of());
 
   private final Function<ResultTopic, Optional<String>> rowLosses;
   private final Map<Integer, Entry> entriesByJobId = new ConcurrentHashMap<>();
+  private final Map<Integer, Trends> trendsByJobId = new ConcurrentHashMap<>();
 
   /** {@code rowLosses} explains why Kafka deletes a topic's current rows, if it does. */
   public DeliveryTracker(Function<ResultTopic, Optional<String>> rowLosses) {
@@ -55,12 +60,14 @@ public final class DeliveryTracker {
 
   void retainJobs(Set<Integer> jobIds) {
     entriesByJobId.keySet().retainAll(jobIds);
+    trendsByJobId.keySet().retainAll(jobIds);
   }
 
-  Delivery updateDelivery(JobSnapshot job, JobStatistics statistics, boolean isStoreReachable) {
+  Delivery updateDelivery(
+      JobSnapshot job, JobStatistics statistics, ClusterStatus cluster, long wallMillis) {
     Map<TaskId, TaskStatistics> affectedTasks = findAffectedTasks(job, statistics);
     Map<Cause, Problem> problems = groupProblems(job.getTopology(), affectedTasks.values());
-    if (!isStoreReachable && job.status().state() != JobStatus.State.CANCELLED) {
+    if (!cluster.isStoreReachable() && job.status().state() != JobStatus.State.CANCELLED) {
       addOwnProblem(
           problems,
           Cause.STORE_STALLED,
@@ -83,10 +90,25 @@ public final class DeliveryTracker {
     if (!job.resultLosses().isEmpty()) {
       addOwnProblem(problems, Cause.EXPIRED_ROWS_LOST, describeResultLosses(job));
     }
-    Delivery delivery =
-        new Delivery(
-            List.copyOf(problems.values()),
-            SinkLag.describeSinks(job, statistics, System.currentTimeMillis()));
+    List<SinkLag> sinks = SinkLag.describeSinks(job, statistics, wallMillis);
+    Trends trends =
+        trendsByJobId.computeIfAbsent(
+            job.getTopology().id(), id -> new Trends(new InputRateMeter(), new StalenessMonitor()));
+    Long recordsPerSecond;
+    synchronized (trends) {
+      recordsPerSecond = trends.inputRate().measureRate(wallMillis, statistics);
+      if (job.status().state() == JobStatus.State.RUNNING && problems.isEmpty()) {
+        trends
+            .staleness()
+            .checkStaleness(job, statistics, sinks, wallMillis)
+            .ifPresent(
+                staleness ->
+                    addOwnProblem(problems, Cause.FALLING_BEHIND, appendLoad(staleness, cluster)));
+      } else {
+        trends.staleness().resetStaleness();
+      }
+    }
+    Delivery delivery = new Delivery(List.copyOf(problems.values()), sinks, recordsPerSecond);
     entriesByJobId.put(job.getTopology().id(), new Entry(delivery, affectedTasks));
     return delivery;
   }
@@ -129,6 +151,11 @@ public final class DeliveryTracker {
       }
     }
     return problems;
+  }
+
+  private static String appendLoad(String message, ClusterStatus cluster) {
+    LoadSummary load = LoadSummary.summarizeWorkers(cluster.workers());
+    return load == null ? message : message + " " + load.message();
   }
 
   private static String describeResultLosses(JobSnapshot job) {

@@ -5,7 +5,6 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
-import dev.braid.core.job.TaskStatistics;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -30,30 +29,12 @@ final class JobHistory {
 
   private record Entry(long nanos, Sample sample) {}
 
-  private record Position(long offset, long nanos, double recordsPerSecond) {
-    /** Two samples whose measurements are closer than this have read the same pushed report. */
-    private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    Position advanceTo(Position next) {
-      long intervalNanos = next.nanos - nanos;
-      return intervalNanos < MIN_INTERVAL_NANOS
-          ? this
-          : new Position(
-              Math.max(offset, next.offset),
-              next.nanos,
-              1e9 * Math.max(0, next.offset - offset) / intervalNanos);
-    }
-  }
-
   private final Deque<Entry> entries = new ArrayDeque<>();
-
-  /** The highest of each source, so that the replay after a restart is not counted again. */
-  private final Map<TaskId, Position> positions = new HashMap<>();
-
+  private final InputRateMeter inputRate = new InputRateMeter();
   private Map<TaskId, Long> completeThroughMillis = Map.of();
 
   void addSample(long nowNanos, long wallMillis, JobSnapshot job, JobStatistics statistics) {
-    Long recordsPerSecond = measureRecordRate(nowNanos, statistics);
+    Long recordsPerSecond = inputRate.measureRate(wallMillis, statistics);
     long[] staleness =
         updateCompleteness(job, statistics).stream()
             .mapToLong(millis -> Math.max(0, wallMillis - millis))
@@ -83,26 +64,10 @@ final class JobHistory {
     return completeThroughMillis.size();
   }
 
-  /** Sums the sources' own rates, since pushed statistics are measured at different times. */
-  private @Nullable Long measureRecordRate(long nowNanos, JobStatistics statistics) {
-    boolean hasBaseline = !positions.isEmpty();
-    double recordsPerSecond = 0;
-    for (TaskStatistics source : statistics.listSources()) {
-      Long offset = source.values().get(TaskMetric.POSITION);
-      // The sources of added views read the same records again.
-      if (offset != null && source.task().stage() == 0) {
-        long nanos =
-            nowNanos - TimeUnit.MILLISECONDS.toNanos(statistics.getAgeMillis(source.task()));
-        recordsPerSecond +=
-            positions
-                .merge(source.task(), new Position(offset, nanos, 0), Position::advanceTo)
-                .recordsPerSecond();
-      }
-    }
-    return hasBaseline ? Math.round(recordsPerSecond) : null;
-  }
-
-  /** A task that is down keeps its last time, so its keys' staleness grows in the samples too. */
+  /**
+   * A task that is down or silent keeps its last time, so its keys' staleness grows in the samples
+   * too.
+   */
   private Collection<Long> updateCompleteness(JobSnapshot job, JobStatistics statistics) {
     Map<TaskId, Long> updated = new HashMap<>();
     for (TaskStatus status : job.tasks()) {
@@ -114,7 +79,7 @@ final class JobHistory {
           // The age of the statistics is no staleness of the rows.
           millis += statistics.getAgeMillis(task);
         }
-        if (status.state() != TaskState.RUNNING) {
+        if (status.state() != TaskState.RUNNING || statistics.findTask(task).isEmpty()) {
           millis = Math.max(millis, completeThroughMillis.getOrDefault(task, 0L));
         }
         if (millis > 0) {

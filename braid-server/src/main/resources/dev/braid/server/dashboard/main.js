@@ -5,7 +5,7 @@ import { getElement, setMessage, setOptions } from "./dom.js";
 import { formatClockTime, formatMillis } from "./format.js";
 import { renderKeys } from "./keys.js";
 import { renderRecoveries } from "./recoveries.js";
-import { renderFailures, renderRejections, renderSinks, renderSummary } from "./summary.js";
+import { renderFailures, renderOtherJobs, renderRejections, renderSinks, renderSummary } from "./summary.js";
 import { renderTaskMap } from "./task-map.js";
 import { renderTrends } from "./trends.js";
 
@@ -20,6 +20,7 @@ const jobSelect = getElement("job");
 const tokenForm = getElement("token-form");
 const settings = await getJson("/dashboard/settings.json");
 let jobListMillis = -Infinity;
+let jobs = [];
 let overview = null;
 
 jobSelect.addEventListener("change", () => {
@@ -62,7 +63,7 @@ async function selectJob() {
   const requested = location.hash.slice(1);
   const isListed = [...jobSelect.options].some((option) => requested === "" || option.value === requested);
   if (!isListed || performance.now() - jobListMillis >= JOB_LIST_INTERVAL_MILLIS) {
-    const { jobs } = await getJson("/v1/jobs");
+    jobs = (await getJson("/v1/jobs")).jobs;
     jobListMillis = performance.now();
     setOptions(
       jobSelect,
@@ -90,6 +91,7 @@ async function showJob(jobName) {
     content.hidden = false;
     renderSummary(overview.job, overview.cluster, overview.history.at(-1).time_ms);
     renderFailures(overview.job);
+    renderOtherJobs(jobs, jobName);
     renderTrends(overview);
     renderSinks(overview.job);
     renderTaskMap(overview, settings.is_demo);

@@ -66,6 +66,24 @@ export function renderFailures({ failures, problems, accepted_gaps: gaps }) {
   );
 }
 
+/** `jobs` is the cluster's list, in which the shown job has the name `shownName`. */
+export function renderOtherJobs(jobs, shownName) {
+  const troubled = jobs
+    .filter(({ name, state }) => name !== shownName && STATE_COLORS[state] === "critical")
+    .map(({ name, state }) => ({ name, state }));
+  renderIfChanged(getElement("other-jobs"), troubled, () =>
+    troubled.map(({ name, state }) =>
+      createElement(
+        "p",
+        { className: "banner" },
+        "The job ",
+        createElement("a", { href: `#${name}` }, name),
+        state === "failed" ? " has failed." : " is degraded.",
+      ),
+    ),
+  );
+}
+
 export function renderSinks({ sinks }) {
   getElement("sink-panel").hidden = sinks.length === 0;
   renderIfChanged(getElement("sinks"), sinks, () =>

@@ -35,6 +35,7 @@ export function renderTaskMap(overview, isDemo) {
   const tasks = listTasks(overview.task_map);
   const workers = listWorkers(overview, tasks);
   current = { workers, isDemo, unplacedCount: tasks.filter((task) => task.state === "pending").length };
+  setMessage(getElement("load"), overview.cluster.load?.message ?? "");
   renderWorkers();
 }
 
@@ -70,9 +71,10 @@ function listWorkers({ cluster, job, task_map }, tasks) {
     workers.set(id, { id, rack: rememberedRacks.get(id) ?? UNKNOWN_RACK, state: "lost", isLost: true, tasks: [] });
   }
   const taskIndexes = new Map(Object.entries(task_map.workers));
-  for (const { id, rack, state } of cluster.workers) {
+  for (const { id, rack, state, utilization_percent: utilization } of cluster.workers) {
     const ownTasks = (taskIndexes.get(id) ?? []).map((index) => tasks[index]);
-    workers.set(id, { id, rack, state, isLost: state === "suspected" || state === "revoked", tasks: ownTasks });
+    const isLost = state === "suspected" || state === "revoked";
+    workers.set(id, { id, rack, state, utilization, isLost, tasks: ownTasks });
   }
   rememberedRacks.clear();
   for (const { id, rack } of workers.values()) {
@@ -105,7 +107,9 @@ function renderWorkers() {
   const { workers, isDemo, unplacedCount } = current;
   const isLarge = workers.length > MAX_CARD_COUNT;
   const query = filter.value.trim();
-  const matches = query === "" && isLarge ? listTroubledWorkers(workers) : findWorkers(workers, query);
+  const isMatch = selectMatcher(workers, query);
+  const matches = query === "" && isLarge ? listTroubledWorkers(workers) : findWorkers(workers, isMatch);
+  const isSelected = (task) => query !== "" && isMatch(task.prefix + task.index);
   const cards = matches.slice(0, MAX_CARD_COUNT);
   const marked = new Set(query === "" ? workers : matches);
   const tiles = workers.map((worker) => ({
@@ -116,7 +120,7 @@ function renderWorkers() {
   }));
   renderIfChanged(getElement("map-tiles"), isLarge ? tiles : [], (model) => createRacks(model, createTile));
   renderIfChanged(getElement("map-cards"), { cards, query }, () =>
-    createRacks(cards, (worker) => createCard(worker, query, isDemo)),
+    createRacks(cards, (worker) => createCard(worker, isSelected, isDemo)),
   );
   const notes = [
     unplacedCount > 0 && `Without a worker: ${formatCount(unplacedCount, "task")}.`,
@@ -133,14 +137,17 @@ function listTroubledWorkers(workers) {
   return troubled.toSorted((left, right) => (left.tasks.length === 0) - (right.tasks.length === 0));
 }
 
-/** A whole name selects only itself, so `worker-1` does not find `worker-10`. */
-function findWorkers(workers, query) {
-  const findByName = (isMatch) =>
-    workers.filter(
-      ({ id, rack, tasks }) => isMatch(id) || isMatch(rack) || tasks.some((task) => isMatch(task.prefix + task.index)),
-    );
-  const exactMatches = query === "" ? workers : findByName((name) => name === query);
-  return exactMatches.length > 0 ? exactMatches : findByName((name) => name.includes(query));
+/** Returns the strictest test of names that finds something, so `sellers 1` does not find `aggregate-sellers-10`. */
+function selectMatcher(workers, query) {
+  const suffix = `-${query.replaceAll(/\s+/g, "-")}`;
+  const strictMatchers = [(name) => query === "" || name === query, (name) => `-${name}`.endsWith(suffix)];
+  return strictMatchers.find((isMatch) => findWorkers(workers, isMatch).length > 0) ?? ((name) => name.includes(query));
+}
+
+function findWorkers(workers, isMatch) {
+  return workers.filter(
+    ({ id, rack, tasks }) => isMatch(id) || isMatch(rack) || tasks.some((task) => isMatch(task.prefix + task.index)),
+  );
 }
 
 function createRacks(workers, createWorker) {
@@ -158,8 +165,8 @@ function createTile({ id, className, title }) {
   return createElement("button", { type: "button", className, title, value: id, tabIndex: -1 });
 }
 
-function createCard(worker, query, isDemo) {
-  const isPriority = (task) => task.state !== "running" || task.prefix + task.index === query;
+function createCard(worker, isSelected, isDemo) {
+  const isPriority = (task) => task.state !== "running" || isSelected(task);
   const listed = new Set(
     worker.tasks.toSorted((left, right) => isPriority(right) - isPriority(left)).slice(0, MAX_TASKS_PER_CARD),
   );
@@ -167,7 +174,8 @@ function createCard(worker, query, isDemo) {
     worker.tasks.filter((task) => listed.has(task)),
     (task) => task.prefix,
   );
-  const state = worker.state === "live" ? formatCount(worker.tasks.length, "task") : worker.state;
+  const utilization = Number.isInteger(worker.utilization) ? `, ${worker.utilization}% busy` : "";
+  const state = worker.state === "live" ? formatCount(worker.tasks.length, "task") + utilization : worker.state;
   return createElement(
     "article",
     { className: `card ${worker.color}` },
@@ -181,7 +189,7 @@ function createCard(worker, query, isDemo) {
     ),
     createSpan(
       "stages",
-      [...stages].map(([prefix, tasks]) => createStage(prefix, tasks, query)),
+      [...stages].map(([prefix, tasks]) => createStage(prefix, tasks, isSelected)),
     ),
     worker.tasks.length > listed.size
       ? createSpan("hint", `and ${formatInteger(worker.tasks.length - listed.size)} more`)
@@ -189,10 +197,10 @@ function createCard(worker, query, isDemo) {
   );
 }
 
-function createStage(prefix, tasks, query) {
+function createStage(prefix, tasks, isSelected) {
   const cells = tasks.map((task) => {
     const id = prefix + task.index;
-    const className = `task ${getTaskColor(task)}${id === query ? " selected" : ""}`;
+    const className = `task ${getTaskColor(task)}${isSelected(task) ? " selected" : ""}`;
     return createElement("span", { className, title: `${id}: ${formatLabel(task.state)}` }, task.index);
   });
   return createSpan("stage", createSpan("hint", prefix.slice(0, -1)), createSpan("cells", cells));

@@ -3,6 +3,7 @@
 import { Chart } from "./chart.js";
 import { createElement, createSpan, getElement } from "./dom.js";
 import { formatBytes, formatCompact, formatCount, formatInteger, formatMillis } from "./format.js";
+import { hasStoppedSource } from "./task-map.js";
 
 const throughput = new Chart({
   title: "Throughput",
@@ -47,9 +48,20 @@ export function renderTrends(overview) {
     chart.setData({ samples, intervals, startMillis, endMillis });
   }
   throughput.footer.textContent = `From ${formatCount(overview.task_map.stages[0].task_count, "partition")}`;
-  lag.footer.textContent = job.lag_offsets === null ? "Unknown: a source or Kafka is down" : "Not yet read from Kafka";
+  lag.footer.textContent = describeLag(overview);
   freshness.footer.textContent = describeSample(overview.sampled_aggregate_count, countTasks(overview, "aggregate"));
   buffers.footer.replaceChildren(...describeFullestBuffer(overview.buffers));
+}
+
+function describeLag({ job, task_map: taskMap }) {
+  if (job.lag_offsets !== null) {
+    return "Not yet read from Kafka";
+  }
+  if (hasStoppedSource(taskMap)) {
+    return "Unknown: a source is not running";
+  }
+  const missesKafka = job.problems.some(({ cause }) => cause === "kafka_unreachable" || cause === "kafka_refused");
+  return missesKafka ? "Unknown: Kafka does not answer" : "Unknown: a source has not reported it in time";
 }
 
 function getInterval(recovery, nowMillis) {

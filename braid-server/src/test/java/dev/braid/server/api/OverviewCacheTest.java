@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.control.StatisticsCodec;
+import dev.braid.core.coordinator.ClusterStatus;
 import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.TaskStatus;
 import dev.braid.core.coordinator.report.PushedStatistics;
@@ -25,6 +26,7 @@ import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** The overview of a job with 1,000 sources on 100 workers, and 39,000 tasks on 1,900 others. */
@@ -51,6 +54,8 @@ class OverviewCacheTest {
   private long elapsedMillis;
   private long position;
   private long reportAgeMillis;
+  private final Map<TaskMetric, Long> furtherValues = new EnumMap<>(TaskMetric.class);
+  private final Set<TaskId> silentTasks = new HashSet<>();
   private int observationCount;
 
   OverviewCacheTest() throws JobFileException {
@@ -178,6 +183,73 @@ class OverviewCacheTest {
     assertThat(sample.get("median_staleness_ms").asLong()).isZero();
   }
 
+  @Test
+  void heldOwnerStaysInTheWorstStalenessAlthoughItsReportsHadEndedBefore() {
+    takeNextSample();
+    silentTasks.add(AGGREGATE);
+    takeNextSample();
+    downTasks.add(AGGREGATE);
+
+    assertThat(takeNextSample().get("worst_staleness_ms").asLong()).isEqualTo(10_000);
+  }
+
+  @Test
+  void reportThatArrivesLateCausesNoSpikeInTheNextSample() {
+    furtherValues.put(TaskMetric.POSITION_TIME_MILLIS, START_MILLIS - 20_000);
+    takeNextSample();
+    furtherValues.put(TaskMetric.POSITION_TIME_MILLIS, START_MILLIS + 10_000);
+    position = 300;
+
+    assertThat(takeNextSample().get("records_per_second").asLong()).isEqualTo(10_000);
+  }
+
+  @Test
+  void busySourceThatAdvancesInStepsHasASteadyThroughputUntilItStalls() {
+    furtherValues.put(TaskMetric.LAG_OFFSETS, 500L);
+    List<String> rates = new ArrayList<>();
+    for (long nextPosition : new long[] {0, 50, 50, 150, 150, 150}) {
+      position = nextPosition;
+      rates.add(takeNextSample().get("records_per_second").asText());
+    }
+
+    assertThat(rates).containsExactly("null", "10000", "10000", "10000", "10000", "0");
+  }
+
+  @Test
+  void throughputResumesAfterTheInputTopicIsRecreated() {
+    furtherValues.put(TaskMetric.LAG_OFFSETS, 5L);
+    List<String> rates = new ArrayList<>();
+    for (long nextPosition : new long[] {1000, 1050, 10, 60}) {
+      position = nextPosition;
+      rates.add(takeNextSample().get("records_per_second").asText());
+    }
+
+    assertThat(rates).containsExactly("null", "10000", "0", "10000");
+  }
+
+  @Test
+  void runningJobWhoseResultsStayOldIsFallingBehind() {
+    DeliveryTracker tracker = new DeliveryTracker(topic -> Optional.empty());
+    ClusterStatus cluster =
+        new ClusterStatus(1, 1, true, List.of(), List.of(LoadSummaryTest.createWorker("a", 95, 5)));
+    JobSnapshot job = createSnapshot();
+    JobStatistics statistics = JobStatistics.decodePushedStatistics(job);
+    LongFunction<List<Delivery.Problem>> listProblems =
+        ageMillis ->
+            tracker.updateDelivery(job, statistics, cluster, START_MILLIS + ageMillis).problems();
+
+    assertThat(listProblems.apply(29_000)).isEmpty();
+    assertThat(listProblems.apply(102_000)).isEmpty();
+    assertThat(listProblems.apply(112_000))
+        .singleElement()
+        .matches(problem -> problem.cause().equals("falling_behind"))
+        .extracting(Delivery.Problem::message)
+        .asString()
+        .startsWith("Results are up to 112 s old. The mean utilization is 95%")
+        .endsWith("more workers on further cores would help.");
+    assertThat(listProblems.apply(1_000)).isEmpty();
+  }
+
   private JsonNode takeNextSample() {
     elapsedMillis += 5_000;
     JsonNode history = readOverview().get("history");
@@ -197,17 +269,15 @@ class OverviewCacheTest {
             job,
             statistics,
             JobReport.describeJob(job, statistics, List.of(), Delivery.UNKNOWN),
-            new ClusterReport(List.of(), List.of(), true)));
+            new ClusterReport(List.of(), List.of(), true, null)));
   }
 
   private List<TaskStatistics> createStatistics() {
-    Map<TaskMetric, Long> values =
-        Map.of(
-            TaskMetric.POSITION,
-            position,
-            TaskMetric.COMPLETE_THROUGH_MILLIS,
-            START_MILLIS + elapsedMillis - reportAgeMillis);
+    Map<TaskMetric, Long> values = new EnumMap<>(furtherValues);
+    values.put(TaskMetric.POSITION, position);
+    values.put(TaskMetric.COMPLETE_THROUGH_MILLIS, START_MILLIS + elapsedMillis - reportAgeMillis);
     return topology.listTasks().stream()
+        .filter(task -> !silentTasks.contains(task))
         .map(task -> new TaskStatistics(1, task, 1, values, List.of(), List.of()))
         .toList();
   }

@@ -55,6 +55,9 @@ class DashboardIT {
       BROWSER.waitForCount("#map-cards .task", job.readRunningTasks().tasks().size());
       assertThat(BROWSER.listTexts("#map-cards h3")).containsExactly("rack-0", "rack-1");
       assertThat(BROWSER.listTexts("#map-cards button")).isEmpty();
+      BROWSER.waitForText("#map-cards h4", "worker-0 ?[0-9]+ tasks, [0-9]+% busy");
+      BROWSER.waitForText(
+          "#load", "^The mean utilization is [0-9]+%, and the busiest worker is worker-");
       BROWSER.waitForText(
           "#keys tr:has(.task.partial):has(.activity .healthy)", load.getCelebrity() + " ");
       assertThat(BROWSER.hasHorizontalOverflow("#keys")).isFalse();
@@ -151,6 +154,12 @@ class DashboardIT {
 
       BROWSER.waitForCount("#map-cards .card", 1);
       BROWSER.waitForText("#map-cards .card:has(.task.selected)", "^worker-234 20 tasks");
+
+      BROWSER.enterText("#map-filter", "sellers 3123");
+
+      BROWSER.waitForText("#map-cards .card:has(.task.selected)", "^worker-123 20 tasks");
+      BROWSER.waitForCount("#map-cards .card", 1);
+      BROWSER.waitForText("#other-jobs .banner", "^The job other has failed");
 
       BROWSER.clickElement(".tile[value='worker-1999']");
 

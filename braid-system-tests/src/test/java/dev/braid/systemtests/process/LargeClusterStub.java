@@ -14,7 +14,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 
-/** A proxy of one node that replaces the workers and tasks in its overview with a large cluster. */
+/**
+ * A proxy of one node that replaces the workers and tasks in its overview with a large cluster, and
+ * lists a further job as failed.
+ */
 final class LargeClusterStub implements AutoCloseable {
   static final int WORKER_COUNT = 2_000;
   static final int RACK_SIZE = 20;
@@ -52,15 +55,23 @@ final class LargeClusterStub implements AutoCloseable {
             .build();
     HttpResponse<byte[]> reply =
         client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
-    byte[] body =
-        request.uri().getPath().endsWith("/overview")
-            ? enlargeOverview(reply.body())
-            : reply.body();
+    byte[] body = reply.body();
+    if (request.uri().getPath().endsWith("/overview")) {
+      body = enlargeOverview(body);
+    } else if (request.uri().getPath().equals("/v1/jobs")) {
+      body = addFailedJob(body);
+    }
     exchange.getResponseHeaders().put("Content-Type", reply.headers().allValues("Content-Type"));
     exchange.sendResponseHeaders(reply.statusCode(), body.length);
     try (exchange) {
       exchange.getResponseBody().write(body);
     }
+  }
+
+  private static byte[] addFailedJob(byte[] json) throws IOException {
+    JsonNode listing = Json.MAPPER.readTree(json);
+    listing.withArrayProperty("jobs").addObject().put("name", "other").put("state", "failed");
+    return Json.MAPPER.writeValueAsBytes(listing);
   }
 
   private static byte[] enlargeOverview(byte[] json) throws IOException {

@@ -35,7 +35,8 @@ class PlannedMoveIT {
           .isNotEmpty()
           .allMatch(recovery -> recovery.get("cause").asText().equals("planned_move"));
       assertThat(CLUSTER.getScript().runCommand("status").expectSuccess())
-          .containsPattern(WORKER + " .*drained");
+          .containsPattern(WORKER + " .*drained")
+          .contains("UTILIZATION_PERCENT", "RECORDS_PER_SECOND");
       monitor.waitForNewVersions(load.listBusiestSellers());
       TaskSnapshot drained = job.readRunningTasks();
 
