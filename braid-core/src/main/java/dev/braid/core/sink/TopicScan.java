@@ -244,7 +244,7 @@ final class TopicScan {
             Arrays.stream(partitions).mapToLong(topic.startOffsets()::get).toArray(), fromOffsets);
   }
 
-  private static ViewPlan getView(TaskContext context) {
+  static ViewPlan getView(TaskContext context) {
     JobPlan plan = context.getTopology().plan();
     return plan.views().get(plan.sinks().get(context.getId().stage()).view());
   }

@@ -15,6 +15,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.record.KeyCodec;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
@@ -292,6 +293,7 @@ final class VersionCheck {
     sharingEdges.forEach(edge -> versionsByOwner.put(edge.owner.index(), new LinkedHashMap<>()));
     InputPositionSet positions = new InputPositionSet();
     KeyRouter router = context.getRouter();
+    KeyCodec keyCodec = new KeyCodec(TopicScan.getView(context));
     isScanning = true;
     writer.scanRecords(
         fromOffsets,
@@ -303,8 +305,9 @@ final class VersionCheck {
           }
 
           @Override
-          public void visitRecord(byte[] key, byte[] value) {
+          public void visitRecord(byte[] recordKey, byte[] value) {
             scanStepCount.increment();
+            byte[] key = keyCodec.restoreHeader(recordKey);
             var versions = versionsByOwner.get(router.getOwnerIndex(key, 0, key.length));
             if (versions != null) {
               var entry = new VersionQuery.Entry(key.clone(), RowFormatter.parseVersion(value));

@@ -30,6 +30,22 @@ class InputTruncationIT extends CountingJobFixture {
     assertThat(client.getJob(job).path("failures")).isEmpty();
   }
 
+  /** The keys of such a view have a header that its result records omit. */
+  @Test
+  void restartOfTheBrokerWithoutALossStopsNoSinkOfADistributedView() throws Exception {
+    submitJob(
+        1,
+        "k VARCHAR, item BIGINT",
+        "DISTRIBUTED BY (k) AS SELECT k, item, COUNT(*) AS n FROM s GROUP BY k, item");
+    sendKeys(List.of("a", "a"));
+    waitUntilCount("[\"a\",null]", 2);
+
+    restartBrokerWhileTasksAreDown(Files.size(findLog(job)), 1);
+
+    waitUntilCount("[\"a\",null]", 3);
+    assertThat(client.getJob(job).path("failures")).isEmpty();
+  }
+
   /** If a periodic checkpoint happens to cover the lost records, the source finds the loss. */
   @Test
   void sinkFindsALossThatNewEventsHaveReplaced() throws Exception {
@@ -51,9 +67,13 @@ class InputTruncationIT extends CountingJobFixture {
 
   private void publishEvents(int eventCount, int expectedCount) throws Exception {
     sendKeys(Collections.nCopies(eventCount, "a"));
+    waitUntilCount("a", expectedCount);
+  }
+
+  private void waitUntilCount(String recordKey, int expectedCount) {
     Polling.waitUntilAsserted(
         () ->
-            assertThat(topics.readLastValues(resultTopic).get("a"))
+            assertThat(topics.readLastValues(resultTopic).get(recordKey))
                 .contains("\"n\":" + expectedCount + ","));
   }
 
