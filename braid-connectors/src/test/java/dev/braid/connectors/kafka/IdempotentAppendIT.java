@@ -10,6 +10,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.localkafka.KafkaBroker;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.kafka.common.KafkaException;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
@@ -72,6 +77,54 @@ class IdempotentAppendIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 0)).containsExactly("a", "b");
   }
 
+  /** Another transactional id has another producer id, as one does that Kafka has lost. */
+  @Test
+  void successorWithAnotherProducerIdFencesAnAppendingWriter() throws Exception {
+    JobTopology job = createJob();
+    ResultWriter predecessor = openAppendingWriter(job);
+    ResultWriter successor = fixture.openWriter(replaceTransactionalIds(job), 0);
+
+    long[] endOffsets = waitForResult(successor::initialize);
+
+    assertThatThrownBy(() -> commitValues(predecessor, 0, List.of("stale")))
+        .isInstanceOf(InvalidProducerEpochException.class);
+    assertThat(commitValues(successor, 0, List.of("c"))).containsExactly(endOffsets[0] + 2);
+    assertThat(commitValues(successor, 0, List.of("d"))).containsExactly(endOffsets[0] + 3);
+    assertThat(fixture.consumeValues(topic, 0)).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void predecessorAppendsNothingToALogThatHasLostItsSuccessorsMarker() throws Exception {
+    JobTopology job = createJob();
+    ResultWriter predecessor = openAppendingWriter(job);
+    openWriter(job);
+    KafkaBroker broker = fixture.kafka.getBrokers().get(0);
+    Path log = broker.getDataDirectory().resolve(topic + "-0/" + "0".repeat(20) + ".log");
+
+    broker.kill();
+    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      file.truncate(TransactionLogLossIT.findLastBatchPosition(log));
+    }
+    broker.start();
+    broker.waitUntilReady();
+
+    assertThatThrownBy(() -> commitValues(predecessor, 0, List.of("stale")))
+        .isInstanceOf(KafkaException.class);
+    assertThat(fixture.consumeValues(topic, 0)).containsExactly("a", "b");
+  }
+
+  @Test
+  void usesTransactionsIfTheTopicPermitsUncleanElections() throws Exception {
+    fixture.kafka.createTopic(
+        topic,
+        PARTITION_COUNT,
+        Map.of("cleanup.policy", "compact", "unclean.leader.election.enable", "true"));
+    ResultWriter writer = openWriter(createJob());
+    commitValues(writer, 0, List.of("a"));
+
+    assertThat(commitValues(writer, 0, List.of("b"))).containsExactly(4);
+  }
+
   /** The first append after a rise of the coordinator's epoch shows that it asks no coordinator. */
   @Test
   void failsAfterARecordOfAnotherProducerAndContinuesAfterAnInitialization() throws Exception {
@@ -122,6 +175,18 @@ class IdempotentAppendIT extends SingleBrokerTestBase {
 
   private JobTopology createJob() throws Exception {
     return fixture.createResultJob(topic, PARTITION_COUNT, PARTITION_COUNT);
+  }
+
+  private static JobTopology replaceTransactionalIds(JobTopology job) {
+    return new JobTopology(
+        job.id(),
+        job.name(),
+        job.uniqueName() + "-replaced",
+        job.plan(),
+        job.parallelism(),
+        job.hotKeyPolicy(),
+        job.input(),
+        job.results());
   }
 
   private static ResultWriter openWriter(JobTopology job) throws Exception {

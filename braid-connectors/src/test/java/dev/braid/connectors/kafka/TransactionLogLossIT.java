@@ -163,7 +163,7 @@ class TransactionLogLossIT extends SingleBrokerTestBase {
     return writer;
   }
 
-  private static int findLastBatchPosition(Path log) throws IOException {
+  static int findLastBatchPosition(Path log) throws IOException {
     MemoryRecords records = MemoryRecords.readableRecords(ByteBuffer.wrap(Files.readAllBytes(log)));
     return records.sizeInBytes() - records.lastBatch().orElseThrow().sizeInBytes();
   }

@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.client;
 
+import org.apache.kafka.common.KafkaException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,10 +51,12 @@ final class BrokerConnections {
   /** The longest throttle of a request quota, with a broker's default settings. */
   private static final long RECENT_THROTTLE_MILLIS = 1000;
 
+  /** {@code connectedBeforeNanos} excludes the connections that were established later. */
   private record Request(
       RequestClass requestClass,
       AbstractRequest.Builder<?> builder,
       int timeoutMillis,
+      OptionalLong connectedBeforeNanos,
       long submissionMillis,
       CompletableFuture<AbstractResponse> response) {}
 
@@ -72,6 +75,7 @@ final class BrokerConnections {
     @Nullable InetAddress ipAddress;
 
     boolean isEstablished;
+    long establishedNanos;
     @Nullable Request request;
     boolean hasStartedTransfer;
     long transferredBytes;
@@ -84,6 +88,10 @@ final class BrokerConnections {
     Connection(Node node, CompletableFuture<List<InetAddress>> lookup) {
       this.node = node;
       this.lookup = lookup;
+    }
+
+    boolean wasEstablishedBefore(long nanos) {
+      return isEstablished && establishedNanos - nanos < 0;
     }
 
     boolean hasHandshakeTimedOut(long nowMillis) {
@@ -134,8 +142,8 @@ final class BrokerConnections {
   }
 
   CompletableFuture<AbstractResponse> enqueueRequest(
-      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
-    CompletableFuture<AbstractResponse> response = addToQueue(requestClass, builder, timeoutMillis);
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis, OptionalLong connectedBeforeNanos) {
+    CompletableFuture<AbstractResponse> response = addToQueue(requestClass, builder, timeoutMillis, connectedBeforeNanos);
     if (requestClass == RequestClass.METADATA || requestClass == RequestClass.CONTROLLER) {
       Futures.handleOutcome(
           response, answer -> {}, failure -> silence.recordLookupFailure(getNowMillis()));
@@ -159,21 +167,26 @@ final class BrokerConnections {
         addToQueue(
             RequestClass.METADATA,
             new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
-            ClientThread.REQUEST_TIMEOUT_MILLIS));
+            ClientThread.REQUEST_TIMEOUT_MILLIS, OptionalLong.empty()));
   }
 
   private CompletableFuture<AbstractResponse> addToQueue(
-      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis, OptionalLong connectedBeforeNanos) {
     lastSubmissionMillis = getNowMillis();
     Request request =
         new Request(
-            requestClass, builder, timeoutMillis, lastSubmissionMillis, new CompletableFuture<>());
+            requestClass, builder, timeoutMillis, connectedBeforeNanos, lastSubmissionMillis, new CompletableFuture<>());
     queuedRequests.add(request);
     return request.response();
   }
 
   boolean isFailing() {
     return lastFailure != null;
+  }
+
+  boolean hasConnectionBefore(long nanos) {
+    return connections.stream()
+        .anyMatch(open -> open.wasEstablishedBefore(nanos) && !network.connectionFailed(open.node));
   }
 
   boolean hasRecentThrottledResponse() {
@@ -206,7 +219,11 @@ final class BrokerConnections {
               >= request.requestClass().getMaxConnectionCount()) {
         continue;
       }
-      if (idleConnections.isEmpty()) {
+      if (request.connectedBeforeNanos().isPresent()) {
+        if (dispatchToEarlierConnection(request, idleConnections, nowMillis)) {
+          requests.remove();
+        }
+      } else if (idleConnections.isEmpty()) {
         state.connectingCount++;
         requiredCount++;
       } else {
@@ -228,6 +245,27 @@ final class BrokerConnections {
       }
       queuedRequests.clear();
     }
+  }
+
+  /** Sends or fails {@code request}, unless it has to wait for a busy connection. */
+  private boolean dispatchToEarlierConnection(
+      Request request, ArrayDeque<Connection> idleConnections, long nowMillis) {
+    long limitNanos = request.connectedBeforeNanos().orElseThrow();
+    for (Iterator<Connection> idle = idleConnections.iterator(); idle.hasNext(); ) {
+      Connection connection = idle.next();
+      if (connection.wasEstablishedBefore(limitNanos)) {
+        idle.remove();
+        transmitRequest(connection, request, nowMillis);
+        return true;
+      }
+    }
+    if (hasConnectionBefore(limitNanos)) {
+      return false;
+    }
+    failRequest(
+        request,
+        new KafkaException("Kafka broker " + address + " may have restarted since the last write"));
+    return true;
   }
 
   /**
@@ -294,6 +332,7 @@ final class BrokerConnections {
       if (network.isReady(connection.node, nowMillis)) {
         if (!connection.isEstablished) {
           connection.isEstablished = true;
+          connection.establishedNanos = System.nanoTime();
           connectFailureCount = 0;
           handshakeTimeoutCount = 0;
         }

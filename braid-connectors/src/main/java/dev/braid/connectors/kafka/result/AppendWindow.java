@@ -1,5 +1,6 @@
 package dev.braid.connectors.kafka.result;
 
+import org.jspecify.annotations.Nullable;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,11 +23,14 @@ final class AppendWindow {
   private static final long DURATION_NANOS = Duration.ofMinutes(30).toNanos();
 
   /** Kafka assigns a new producer id at epoch 32,766, and each failed fence uses up epochs. */
-  private static final int MAX_EPOCH = 30_000;
+  static final int MAX_EPOCH = 30_000;
 
   private final boolean isEnabled;
   private final Map<Integer, Integer> nextSequences = new HashMap<>();
-  private boolean isOpen;
+
+  /** Null while the window is closed. */
+  private @Nullable AppendRoute route;
+
   private long startNanos;
 
   AppendWindow(ResultTopic topic) {
@@ -38,25 +42,29 @@ final class AppendWindow {
     return isEnabled;
   }
 
-  /** Opens the window after a transaction that began at {@code transactionStartNanos}. */
-  void open(ProducerIdAndEpoch nextProducer, long transactionStartNanos) {
-    isOpen = isEnabled && nextProducer.epoch <= MAX_EPOCH;
-    startNanos = transactionStartNanos;
+  /** Opens the window after a transaction whose commit began at {@code commitRoute}'s time. */
+  void open(ProducerIdAndEpoch nextProducer, AppendRoute commitRoute) {
+    route = isEnabled && nextProducer.epoch <= MAX_EPOCH ? commitRoute : null;
+    startNanos = commitRoute.unfencedNanos();
   }
 
   /** Closes the window, and returns whether appends have used the epoch's sequence numbers. */
   boolean close() {
     boolean hasAppended = !nextSequences.isEmpty();
-    isOpen = false;
+    route = null;
     nextSequences.clear();
     return hasAppended;
   }
 
-  /** A successor writes no marker to a partition whose element of {@code endOffsets} is 0. */
-  boolean permitsAppend(long[] endOffsets, long nowNanos) {
-    return isOpen
-        && nowNanos - startNanos < DURATION_NANOS
-        && Arrays.stream(endOffsets).allMatch(offset -> offset > 0);
+  /**
+   * Returns null unless the window is open. A successor writes no marker to a partition whose
+   * element of {@code endOffsets} is 0.
+   */
+  @Nullable AppendRoute findRoute(long[] endOffsets, long nowNanos) {
+    return nowNanos - startNanos < DURATION_NANOS
+            && Arrays.stream(endOffsets).allMatch(offset -> offset > 0)
+        ? route
+        : null;
   }
 
   ProducerSequences getSequences(ProducerIdAndEpoch producer) {
@@ -64,7 +72,10 @@ final class AppendWindow {
   }
 
   /** Adds the acknowledged {@code recordCounts}. Sequence numbers wrap around from 2^31 to 0. */
-  void recordAppend(Map<Integer, Integer> recordCounts) {
+  void recordAppend(Map<Integer, Integer> recordCounts, long appendStartNanos) {
+    if (route != null && recordCounts.size() == route.leaderEpochs().size()) {
+      route = new AppendRoute(appendStartNanos, route.leaderEpochs());
+    }
     recordCounts.forEach(
         (partition, count) ->
             nextSequences.merge(partition, count, DefaultRecordBatch::incrementSequence));

@@ -31,9 +31,6 @@ record HangingTransactions(TopicClient client, List<Integer> partitions) {
   private static final List<String> UNFINISHED_STATES =
       List.of("Ongoing", "PrepareCommit", "PrepareAbort", "PrepareEpochFence");
 
-  /** With this version, a marker has the epoch of its transaction, and cannot end a later one. */
-  private static final short MARKER_TRANSACTION_VERSION = 0;
-
   /**
    * A transaction hangs if it is open both before and after a moment at which it was unfinished at
    * no coordinator. Those of {@code stuckProducerIds} hang although a coordinator lists them.
@@ -97,33 +94,14 @@ record HangingTransactions(TopicClient client, List<Integer> partitions) {
   }
 
   private CompletableFuture<Void> writeMarker(PartitionProducer producer) {
-    String description = client.getTopic().describePartition(producer.partition());
-    TxnMarkerEntry marker =
-        new TxnMarkerEntry(
-            producer.state().producerId(),
-            (short) producer.state().producerEpoch(),
-            Math.max(0, producer.state().coordinatorEpoch()),
-            TransactionResult.COMMIT,
-            List.of(new TopicPartition(client.getTopic().name(), producer.partition())),
-            MARKER_TRANSACTION_VERSION);
-    return client
-        .thread()
-        .sendRequest(
-            producer.leader(),
-            RequestClass.TRANSACTION,
-            new WriteTxnMarkersRequest.Builder(List.of(marker)),
-            WriteTxnMarkersResponse.class,
-            REQUEST_TIMEOUT_MILLIS)
+    return producer
+        .writeCommitMarker(client, producer.state().producerEpoch())
         .thenAccept(
-            response -> {
-              response
-                  .errorCounts()
-                  .keySet()
-                  .forEach(error -> Futures.checkErrorCode(error.code(), description));
+            ignored -> {
               LOG.warn(
                   "Committed the hanging transaction at offset {} of {}",
                   producer.state().currentTxnStartOffset(),
-                  description);
+                  client.getTopic().describePartition(producer.partition()));
             });
   }
 }

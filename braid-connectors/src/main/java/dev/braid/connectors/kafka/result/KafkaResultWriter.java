@@ -66,12 +66,14 @@ public final class KafkaResultWriter implements ResultWriter {
   private final WriterHealth health;
   private final WriterClaim claim;
   private final AppendWindow appendWindow;
+  private final ForeignProducerFence foreignFence;
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
   private TransactionCoordinator coordinator;
   private boolean hasStartedInitialization;
   private boolean hasLastCommitFailed;
+  private boolean canFenceForeignProducers;
   private CompletableFuture<?> retryDelay = completedFuture(null);
 
   /** Null until initialized, while a request is in progress, and after one has failed. */
@@ -103,6 +105,7 @@ public final class KafkaResultWriter implements ResultWriter {
     this.endOffsets = new long[partitions.length];
     List<Integer> partitionList = Arrays.stream(partitions).boxed().toList();
     this.hangingTransactions = new HangingTransactions(client, partitionList);
+    this.foreignFence = new ForeignProducerFence(client, partitionList);
     this.initializer =
         new ProducerInitializer(client, transactionalId, partitionList, this::checkOpen);
     this.coordinator = initializer.getFirstCoordinator();
@@ -131,7 +134,7 @@ public final class KafkaResultWriter implements ResultWriter {
                     .thenCompose(
                         initialized ->
                             appendWindow.isEnabled()
-                                ? commitEmptyTransaction(initialized).thenAccept(ignored -> {})
+                                ? writeFenceMarkers(initialized).thenAccept(ignored -> {})
                                 : CompletableFuture.allOf())
                     .exceptionallyCompose(
                         failure ->
@@ -234,7 +237,7 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenCompose(ignored -> repeatWhileOpen(claim::checkHeld))
         .thenCompose(ignored -> checkLeadersBeforeRetry())
         .thenCompose(ignored -> initializer.initializeProducer())
-        .thenCompose(this::commitEmptyTransaction)
+        .thenCompose(this::writeFenceMarkers)
         // Another cluster may have acquired the claim while this process was paused.
         .thenCompose(commit -> repeatWhileOpen(claim::checkHeld).thenApply(ignored -> commit))
         .thenApply(
@@ -245,6 +248,32 @@ public final class KafkaResultWriter implements ResultWriter {
               recordEndOffsets(commit);
               return completeRequest(commit.nextProducer());
             });
+  }
+
+  /** A foreign producer can append until its marker, so the end offsets are from a later one. */
+  private CompletableFuture<Commit> writeFenceMarkers(ProducerInitializer.Producer initialized) {
+    if (!appendWindow.isEnabled()) {
+      return commitEmptyTransaction(initialized);
+    }
+    CompletableFuture<Boolean> permission = repeatWhileOpen(foreignFence::checkPermission);
+    return commitEmptyTransaction(initialized)
+        .thenCompose(
+            commit ->
+                permission.thenCompose(
+                    isPermitted -> {
+                      canFenceForeignProducers = isPermitted;
+                      return isPermitted ? fenceForeignProducers(commit) : completedFuture(commit);
+                    }));
+  }
+
+  private CompletableFuture<Commit> fenceForeignProducers(Commit commit) {
+    ProducerIdAndEpoch identity = commit.nextProducer();
+    return repeatWhileOpen(() -> foreignFence.fenceProducers(identity.producerId))
+        .thenCompose(
+            hasFenced ->
+                hasFenced
+                    ? commitEmptyTransaction(new ProducerInitializer.Producer(coordinator, identity))
+                    : completedFuture(commit));
   }
 
   private CompletableFuture<Commit> commitEmptyTransaction(
@@ -348,10 +377,7 @@ public final class KafkaResultWriter implements ResultWriter {
     }
     long startNanos = System.nanoTime();
     Futures.handleOutcome(
-        appendWindow.permitsAppend(endOffsets, startNanos)
-            ? appendRecords(records, identity)
-            : prepareTransaction(identity)
-                .thenCompose(current -> writeTransaction(records, current)),
+        Futures.startOperation(() -> writeRecords(records, identity)),
         commit -> {
           hasLastCommitFailed = false;
           otherWriters.recordCommit();
@@ -374,6 +400,19 @@ public final class KafkaResultWriter implements ResultWriter {
         });
   }
 
+  private CompletableFuture<Commit> writeRecords(
+      UncommittedRecords records, ProducerIdAndEpoch identity) {
+    AppendRoute route = appendWindow.findRoute(endOffsets, System.nanoTime());
+    return route != null && route.isUsable(client) && !permitsUncleanElection()
+        ? appendRecords(records, identity, route)
+        : prepareTransaction(identity).thenCompose(current -> writeTransaction(records, current));
+  }
+
+  /** A broker that keeps running can then lose a successor's marker, and become the leader again. */
+  private boolean permitsUncleanElection() {
+    return requireNonNull(batchSizeLimit).settings().permitsUncleanElection();
+  }
+
   /** Returns the identity for a transaction with rows. */
   private CompletableFuture<ProducerIdAndEpoch> prepareTransaction(ProducerIdAndEpoch identity) {
     TransactionProtocol protocol = createProtocol();
@@ -382,22 +421,22 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private CompletableFuture<Commit> appendRecords(
-      UncommittedRecords records, ProducerIdAndEpoch identity) {
-    return uploadRecords(records, appendWindow.getSequences(identity), clock.getMillis())
+      UncommittedRecords records, ProducerIdAndEpoch identity, AppendRoute route) {
+    long startNanos = System.nanoTime();
+    return uploadRecords(records, appendWindow.getSequences(identity), route, clock.getMillis())
         .thenApply(
             upload -> {
               checkNoOtherRecords(upload, previousEndOffset -> true);
               records.removeRecords(upload.getRecordCounts());
-              appendWindow.recordAppend(upload.getRecordCounts());
+              appendWindow.recordAppend(upload.getRecordCounts(), startNanos);
               return new Commit(identity, upload.getEndOffsets());
             });
   }
 
   private CompletableFuture<Commit> writeTransaction(
       UncommittedRecords records, ProducerIdAndEpoch identity) {
-    long startNanos = System.nanoTime();
     long timestampMillis = clock.getMillis();
-    return uploadRecords(records, ProducerSequences.ofTransaction(identity), timestampMillis)
+    return uploadRecords(records, ProducerSequences.ofTransaction(identity), /* route= */ null, timestampMillis)
         .thenCompose(
             upload ->
                 upload
@@ -408,17 +447,19 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenCompose(
             upload -> {
               // A partition that was empty at the initialization has no marker of this writer, so
-              // its leader may since have accepted a predecessor's delayed request.
-              checkNoOtherRecords(upload, previousEndOffset -> previousEndOffset == 0);
+              // its leader may since have accepted a predecessor's delayed request. A foreign
+              // producer may have appended before a marker that this writer did not wait for.
+              checkNoOtherRecords(upload, offset -> offset == 0 || appendWindow.isEnabled());
               records.removeRecords(upload.getRecordCounts());
+              AppendRoute route = AppendRoute.captureRoute(client, partitions);
               return createProtocol()
                   .commitTransaction(identity, upload.getEndOffsets())
                   .thenApply(
                       commit -> {
                         // A successor writes its markers with the first id that is usable.
-                        if (upload.hasUsedTopicId()
+                        if (canFenceForeignProducers && upload.hasUsedTopicId()
                             && coordinator.equals(initializer.getFirstCoordinator())) {
-                          appendWindow.open(commit.nextProducer(), startNanos);
+                          appendWindow.open(commit.nextProducer(), route);
                         }
                         return commit;
                       });
@@ -426,9 +467,9 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private CompletableFuture<TransactionUpload> uploadRecords(
-      UncommittedRecords records, ProducerSequences sequences, long timestampMillis) {
+      UncommittedRecords records, ProducerSequences sequences, @Nullable AppendRoute route, long timestampMillis) {
     int limitBytes = limit.getLimitBytes();
-    String transactionalId = sequences.isTransactional() ? coordinator.getTransactionalId() : null;
+    String transactionalId = coordinator.getTransactionalId();
     return checkTopic()
         .thenApplyAsync(
             batchLimit ->
@@ -437,7 +478,7 @@ public final class KafkaResultWriter implements ResultWriter {
             executors.encoder())
         .thenComposeAsync(
             batches ->
-                uploadBatches(records, new TransactionUpload(client, transactionalId, batches)),
+                uploadBatches(records, new TransactionUpload(client, transactionalId, route, batches)),
             client.thread());
   }
 

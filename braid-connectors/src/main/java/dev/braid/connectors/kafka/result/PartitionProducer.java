@@ -2,6 +2,12 @@ package dev.braid.connectors.kafka.result;
 
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
 
+import dev.braid.connectors.kafka.client.RequestClass;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
 import dev.braid.connectors.kafka.topic.TopicClient;
@@ -18,6 +24,9 @@ import org.apache.kafka.common.requests.DescribeProducersResponse;
 
 /** What the leader of a partition knows about one producer id. */
 record PartitionProducer(Node leader, int partition, ProducerState state) {
+  /** With this version, a marker may have the epoch of its transaction. */
+  private static final short MARKER_TRANSACTION_VERSION = 0;
+
   /** Makes one attempt to list the producers of {@code partitions}. */
   static CompletableFuture<List<PartitionProducer>> listProducers(
       TopicClient client, List<Integer> partitions) {
@@ -37,6 +46,33 @@ record PartitionProducer(Node leader, int partition, ProducerState state) {
   boolean refusesMarker(long producerId, int epoch) {
     return state.producerId() == producerId
         && epoch < state.producerEpoch() + (hasOpenTransaction() ? 1 : 0);
+  }
+
+  /** Writes a marker with {@code epoch}, without a coordinator. That needs Alter on the cluster. */
+  CompletableFuture<Void> writeCommitMarker(TopicClient client, int epoch) {
+    String description = client.getTopic().describePartition(partition);
+    TxnMarkerEntry marker =
+        new TxnMarkerEntry(
+            state.producerId(),
+            (short) epoch,
+            Math.max(0, state.coordinatorEpoch()),
+            TransactionResult.COMMIT,
+            List.of(new TopicPartition(client.getTopic().name(), partition)),
+            MARKER_TRANSACTION_VERSION);
+    return client
+        .thread()
+        .sendRequest(
+            leader,
+            RequestClass.TRANSACTION,
+            new WriteTxnMarkersRequest.Builder(List.of(marker)),
+            WriteTxnMarkersResponse.class,
+            REQUEST_TIMEOUT_MILLIS)
+        .thenAccept(
+            response ->
+                response
+                    .errorCounts()
+                    .keySet()
+                    .forEach(error -> Futures.checkErrorCode(error.code(), description)));
   }
 
   private static CompletableFuture<Void> addProducers(

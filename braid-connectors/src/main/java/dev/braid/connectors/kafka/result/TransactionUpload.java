@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.result;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import org.apache.kafka.common.KafkaException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
@@ -51,7 +52,8 @@ final class TransactionUpload {
   private static final Duration MAX_DURATION = Duration.ofSeconds(5);
 
   private final TopicClient client;
-  private final @Nullable String transactionalId;
+  private final String transactionalId;
+  private final @Nullable AppendRoute route;
   private final Map<Integer, Queue<MemoryRecords>> unacknowledgedBatches;
   private final Map<Integer, Long> endOffsets = new HashMap<>();
   private final Map<Integer, Integer> recordCounts = new HashMap<>();
@@ -59,13 +61,15 @@ final class TransactionUpload {
   private boolean wasThrottled;
   private boolean isTopicIdUnchecked;
 
-  /** {@code transactionalId} is null for batches that are not transactional. */
+  /** {@code route} is null for transactional {@code batches}. */
   TransactionUpload(
       TopicClient client,
-      @Nullable String transactionalId,
+      String transactionalId,
+      @Nullable AppendRoute route,
       Map<Integer, Queue<MemoryRecords>> batches) {
     this.client = client;
     this.transactionalId = transactionalId;
+    this.route = route;
     this.unacknowledgedBatches = batches;
   }
 
@@ -152,19 +156,27 @@ final class TransactionUpload {
     }
     ProduceRequestData data =
         new ProduceRequestData()
-            .setTransactionalId(transactionalId)
+            .setTransactionalId(route == null ? transactionalId : null)
             .setAcks(ACKS_ALL)
             .setTimeoutMs(TIMEOUT_MILLIS);
     data.topicData().add(topic);
+    short minVersion = route == null ? MIN_PRODUCE_VERSION : MIN_TOPIC_ID_VERSION;
     ProduceRequest.Builder request =
-        new ProduceRequest.Builder(
-            transactionalId == null ? MIN_TOPIC_ID_VERSION : MIN_PRODUCE_VERSION,
-            ApiKeys.PRODUCE.latestVersion(),
-            data);
-    return client
-        .thread()
-        .sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS)
-        .thenAccept(this::handleResponse);
+        new ProduceRequest.Builder(minVersion, ApiKeys.PRODUCE.latestVersion(), data);
+    return sendOnRoute(leader, request).thenAccept(this::handleResponse);
+  }
+
+  private CompletableFuture<ProduceResponse> sendOnRoute(Node leader, ProduceRequest.Builder request) {
+    if (route == null) {
+      return client.thread().sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS);
+    }
+    return route.hasSameLeaders(client)
+        ? client
+            .thread()
+            .sendOnConnectionBefore(
+                route.unfencedNanos(), leader, request, ProduceResponse.class, TIMEOUT_MILLIS)
+        : CompletableFuture.failedFuture(
+            new KafkaException("A partition of " + client.getTopic() + " has a new leader"));
   }
 
   private void handleResponse(ProduceResponse response) {

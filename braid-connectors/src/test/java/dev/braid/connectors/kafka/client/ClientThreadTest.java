@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.LongFunction;
 import dev.braid.connectors.kafka.FakeBroker;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -48,6 +50,30 @@ class ClientThreadTest {
   @Test
   void failsARequestToASilentServer() {
     assertRetriableFailure(sendRequest());
+  }
+
+  @Test
+  void sendsARestrictedRequestOnlyOnAnEarlierConnection() throws Exception {
+    try (FakeBroker broker = new FakeBroker(0)) {
+      long beforeConnectionNanos = System.nanoTime();
+      MetadataRequest.Builder request = new MetadataRequest.Builder(List.of(), false);
+      LongFunction<CompletableFuture<MetadataResponse>> sendBefore =
+          limitNanos ->
+              client.submitOperation(
+                  () ->
+                      client.sendOnConnectionBefore(
+                          limitNanos, broker.node, request, MetadataResponse.class, 60_000));
+      client
+          .submitOperation(
+              () -> client.sendRequest(broker.node, request, MetadataResponse.class, 60_000))
+          .join();
+
+      assertThat(sendBefore.apply(System.nanoTime()).join().clusterId())
+          .isEqualTo(FakeBroker.CLUSTER_ID);
+      assertThatThrownBy(sendBefore.apply(beforeConnectionNanos)::join)
+          .hasMessageContaining("may have restarted");
+      assertThat(broker.acceptedCount).hasValue(1);
+    }
   }
 
   @Test

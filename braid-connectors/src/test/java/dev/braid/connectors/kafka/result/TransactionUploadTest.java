@@ -43,6 +43,7 @@ class TransactionUploadTest {
           new TransactionUpload(
               client,
               "sink",
+              /* route= */ null,
               BatchEncoder.encodeTransaction(
                   new UncommittedRecords(batch),
                   1000,
