@@ -30,14 +30,27 @@ append. What was missing were the cases in which a successor writes no such mark
 | Kafka 4.0 addresses a topic by name, and an append cannot be aborted. | Appends need a transaction whose response had the topic's id. |
 | A crash between two record batches would leave rows without input positions. | Each record batch ends with them. |
 
-`specs/appends.pml` checks the first two and the read-back. `IdempotentAppendIT` checks those two, the recreated topic and the positions on a real broker. The simulation replaces the whole connector, so it checks none of them.
+`specs/appends.pml` checks the first two and the read-back. `IdempotentAppendIT` checks those two, the recreated topic and the positions on a real broker. The simulation replaces the whole connector, so it checks none of them. It checks the sink task on a writer whose appends are visible at once, partial or late.
 
-## What it costs
+## Two holes in the first version
 
-Two faults of Kafka are now worse if a request of the predecessor is still under way:
+The first version (a180eeab) only documented these. Each needs Kafka to lose data while a predecessor still has rows to write.
 
-- If the transaction log loses the id, the successor has another producer id, and its marker fences nobody. The late rows then stay until their keys change. The successor notices the foreign offsets, but does not compare all rows.
-- If a partition loses the successor's marker with its tail, the late rows are accepted. The successor finds that loss and corrects them, but a consumer that had read the lost rows sees a lower version first.
+**The transaction log loses the id.** The successor then has another producer id, and its marker fences nobody.
+
+| Option | Verdict |
+| --- | --- |
+| Compare all rows after foreign offsets | The topic would end up right, but a version could fall first. |
+| Write the successor's first rows with the old producer id and a higher epoch | It needs no permission, but the fence would follow the scan, so a version could repeat. |
+| Write a marker for every other producer id in the partition (`ForeignProducerFence`) | Chosen. It needs `Alter` on the cluster, so a writer without that permission never appends. |
+
+That marker has the epoch 30,001, so it is written once. If Kafka later returns that producer id to a writer, the writer has to raise its epoch that far, one request at a time.
+
+**A partition loses the successor's marker with its tail.** That takes a restart of its broker or an unclean election. So an append uses only a connection that is older than the writer's last
+successful write, and only while the leader epoch is the same (`AppendRoute`). Otherwise the writer uses a transaction, which the coordinator fences.
+
+`IdempotentAppendIT` has both cases. Two combinations are not excluded. In one, the permission is revoked between the predecessor's start and the loss of its id. In the other, an operator forces an unclean election
+and the old leader returns without a restart, all while one request is paused or under way.
 
 ## The measurement
 

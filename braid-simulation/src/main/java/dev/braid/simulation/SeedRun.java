@@ -46,6 +46,12 @@ public record SeedRun(
 
   static final long FIRST_AVRO_SEED = FIRST_FAILOVER_SEED - AVRO_SEED_COUNT;
 
+  /**
+   * Sinks append without transactions for the seeds from this one up to {@link #FIRST_AVRO_SEED},
+   * and for their negations.
+   */
+  static final long FIRST_APPEND_SEED = 800_000_000;
+
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
@@ -144,6 +150,8 @@ public record SeedRun(
     Simulation simulation = new Simulation(scenario, context);
     if (readsAvro(seed)) {
       simulation.useAvro();
+    } else if (Math.abs(seed) >= FIRST_APPEND_SEED && Math.abs(seed) < FIRST_AVRO_SEED) {
+      simulation.getKafka().permitAppends();
     }
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     ReleaseUpgrade upgrade = hasUpgrade ? new ReleaseUpgrade(simulation) : null;

@@ -18,6 +18,7 @@ class SeedRunTest {
 
   private static final int DAMAGE_SEED_COUNT = 200;
   private static final int FAILOVER_SEED_COUNT = 100;
+  private static final int APPEND_SEED_COUNT = 60;
   private static final int OVERLAP_SEED_COUNT = 50;
 
   private static final List<String> REQUIRED_REPAIRS =
@@ -73,6 +74,14 @@ class SeedRunTest {
   @Test
   void repairsLoseOnlyTheAcceptedRecordsAndCountNoneTwice() {
     assertSeedsPass(LongStream.range(-DAMAGE_SEED_COUNT, 0), REQUIRED_REPAIRS);
+  }
+
+  @Test
+  void sinksThatAppendWithoutTransactionsKeepEveryPromise() {
+    assertSeedsPass(
+        LongStream.range(0, APPEND_SEED_COUNT)
+            .map(index -> (SeedRun.FIRST_APPEND_SEED + index) * (index % 3 == 0 ? -1 : 1)),
+        List.of("result records scanned by a sink"));
   }
 
   @Test

@@ -13,6 +13,8 @@ import dev.braid.simulation.cluster.CoordinatorProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A row reaches the result topic once, although its owner or sink fails on the way (R10). */
 class SinkScheduleTest {
@@ -74,6 +76,32 @@ class SinkScheduleTest {
     job.simulation.runFor(SECOND);
 
     job.assertConverges();
+  }
+
+  /** The request arrives before the successor's scan, before its first row, or after that. */
+  @ParameterizedTest
+  @ValueSource(strings = {"scan", "produce", "append"})
+  void lateAppendOfAPredecessorIsFenced(String successorOperation) {
+    ScriptedJob job = createIdleJob(2);
+    job.simulation.getKafka().permitAppends();
+    job.produceKeyEvents(1);
+    job.simulation.runFor(SECOND);
+    var lateRecords = job.holdKafkaRequests(job.sink, "append");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(lateRecords);
+    lateRecords.stopMatching();
+    var successorRequest = job.holdKafkaRequests(job.sink, successorOperation);
+    job.restartTasks(job.sink);
+    job.simulation.runFor(SECOND);
+    job.produceKeyEvents(1);
+    job.runUntilHeld(successorRequest);
+
+    lateRecords.releaseItems();
+    job.simulation.runFor(100 * MILLISECOND);
+    successorRequest.releaseItems();
+
+    job.assertConverges();
+    assertThat(job.countPath("result producer fenced")).isPositive();
   }
 
   @Test

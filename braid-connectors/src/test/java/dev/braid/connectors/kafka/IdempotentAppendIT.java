@@ -10,17 +10,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultWriter;
+import dev.braid.core.job.JobTopology;
 import dev.braid.localkafka.KafkaBroker;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.apache.kafka.common.KafkaException;
-import dev.braid.core.connector.ResultBatch;
-import dev.braid.core.connector.ResultWriter;
-import dev.braid.core.job.JobTopology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.junit.jupiter.api.Test;
 
@@ -115,11 +119,18 @@ class IdempotentAppendIT extends SingleBrokerTestBase {
 
   @Test
   void usesTransactionsIfTheTopicPermitsUncleanElections() throws Exception {
-    fixture.kafka.createTopic(
-        topic,
-        PARTITION_COUNT,
-        Map.of("cleanup.policy", "compact", "unclean.leader.election.enable", "true"));
-    ResultWriter writer = openWriter(createJob());
+    JobTopology job = createJob();
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    ConfigEntry entry = new ConfigEntry("unclean.leader.election.enable", "true");
+    AlterConfigOp change = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
+    fixture.admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    KafkaFixture.waitUntil(
+        () -> {
+          Config config =
+              fixture.admin.describeConfigs(List.of(resource)).all().get().get(resource);
+          return config.get(entry.name()).value().equals(entry.value());
+        });
+    ResultWriter writer = openWriter(job);
     commitValues(writer, 0, List.of("a"));
 
     assertThat(commitValues(writer, 0, List.of("b"))).containsExactly(4);

@@ -1,6 +1,7 @@
 package dev.braid.simulation.kafka;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.InputPosition;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
@@ -192,6 +193,28 @@ public final class ResultLogs {
     }
     openRecords.add(
         new ResultRecord(partitionIndex, endOffsets[partitionIndex]++, key, value, inputPositions));
+  }
+
+  /**
+   * Appends the records of {@code batch} with indexes in {@code [fromIndex, toIndex)} without a
+   * transaction, so that consumers get them at once and no marker follows.
+   */
+  void appendVisibleRecords(ResultBatch batch, int fromIndex, int toIndex) {
+    ResultBatch part = new ResultBatch();
+    part.setInputPositions(batch.getInputPositions());
+    int[] nextIndex = {0};
+    batch.readRecords(
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) -> {
+          int index = nextIndex[0]++;
+          if (index >= fromIndex && index < toIndex) {
+            ByteWriter value = new ByteWriter();
+            value.writeBytes(bytes, valueOffset, valueLength);
+            part.addRecord(partition, bytes, keyOffset, keyLength, value);
+          }
+        });
+    appendBatch(part);
+    openRecords.forEach(this::commitRecord);
+    openRecords.clear();
   }
 
   void commitTransaction() {

@@ -64,6 +64,7 @@ public final class SimulatedKafka {
   private SourceLayout inputLayout = new SourceLayout(List.of());
   private Map<Integer, Long> groupOffsets = Map.of();
   private int recreationCount;
+  private boolean permitsAppends;
   private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
   public SimulatedKafka(
@@ -83,9 +84,9 @@ public final class SimulatedKafka {
 
   /**
    * Returns the request path. Its operations are {@code fetch}, {@code listOffsets}, {@code
-   * initialize}, {@code produce}, {@code commit}, {@code scan} and {@code findEpochEnds}, and its
-   * targets are task names. {@code listGroupOffsets} and a worker's {@code probe} have an empty
-   * target.
+   * initialize}, {@code produce}, {@code commit}, {@code append}, {@code scan} and {@code
+   * findEpochEnds}, and its targets are task names. {@code listGroupOffsets} and a worker's {@code
+   * probe} have an empty target.
    */
   public RemoteService getService() {
     return service;
@@ -172,6 +173,15 @@ public final class SimulatedKafka {
 
   public void setSizeLimit(RecordSizeLimit sizeLimit) {
     this.sizeLimit = sizeLimit;
+  }
+
+  /** Makes result writers append without transactions, as in a topic with many partitions. */
+  public void permitAppends() {
+    permitsAppends = true;
+  }
+
+  boolean permitsAppends() {
+    return permitsAppends;
   }
 
   RecordSizeLimit getSizeLimit() {

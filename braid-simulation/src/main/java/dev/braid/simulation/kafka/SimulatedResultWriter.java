@@ -12,7 +12,10 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 
-/** A transactional producer. A transaction takes two requests, and either may fail or be late. */
+/**
+ * A transactional producer. A transaction takes two requests, and either may fail or be late. So
+ * does an append without a transaction, each of which publishes half of the rows.
+ */
 final class SimulatedResultWriter implements ResultWriter {
   private record Initialization(int producerEpoch, long[] endOffsets) {}
 
@@ -25,6 +28,7 @@ final class SimulatedResultWriter implements ResultWriter {
   private final ResultLogs logs;
   private int producerEpoch = NO_EPOCH;
   private boolean isRequestPending;
+  private boolean hasCommitted;
 
   SimulatedResultWriter(
       SimulationContext context,
@@ -52,6 +56,7 @@ final class SimulatedResultWriter implements ResultWriter {
         },
         result -> {
           producerEpoch = result.producerEpoch();
+          hasCommitted = false;
           callback.handleSuccess(result.endOffsets());
         },
         callback);
@@ -61,6 +66,22 @@ final class SimulatedResultWriter implements ResultWriter {
   public void commitBatch(ResultBatch batch, Callback<long[]> callback) {
     int epoch = producerEpoch;
     checkContract(epoch != NO_EPOCH, "committed without initializing after a failure");
+    if (hasCommitted && kafka.permitsAppends()) {
+      int middleIndex = batch.getRecordCount() / 2;
+      sendRequest(
+          "append",
+          () -> appendRecords(epoch, batch, 0, middleIndex),
+          firstOffsets ->
+              sendRequest(
+                  "append",
+                  () -> appendRecords(epoch, batch, middleIndex, batch.getRecordCount()),
+                  callback::handleSuccess,
+                  callback),
+          callback);
+      return;
+    }
+    // After a failure, the next initialization resets it.
+    hasCommitted = true;
     Callable<long[]> commit =
         () -> {
           checkNotFenced(epoch);
@@ -124,6 +145,13 @@ final class SimulatedResultWriter implements ResultWriter {
   @Override
   public void close() {
     kafka.recordClosed(this);
+  }
+
+  private long[] appendRecords(int epoch, ResultBatch batch, int fromIndex, int toIndex)
+      throws IOException {
+    checkNotFenced(epoch);
+    logs.appendVisibleRecords(batch, fromIndex, toIndex);
+    return logs.copyEndOffsets();
   }
 
   private <T> void sendRequest(

@@ -1,6 +1,5 @@
 package dev.braid.connectors.kafka.client;
 
-import org.apache.kafka.common.KafkaException;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -142,8 +142,12 @@ final class BrokerConnections {
   }
 
   CompletableFuture<AbstractResponse> enqueueRequest(
-      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis, OptionalLong connectedBeforeNanos) {
-    CompletableFuture<AbstractResponse> response = addToQueue(requestClass, builder, timeoutMillis, connectedBeforeNanos);
+      RequestClass requestClass,
+      AbstractRequest.Builder<?> builder,
+      int timeoutMillis,
+      OptionalLong connectedBeforeNanos) {
+    CompletableFuture<AbstractResponse> response =
+        addToQueue(requestClass, builder, timeoutMillis, connectedBeforeNanos);
     if (requestClass == RequestClass.METADATA || requestClass == RequestClass.CONTROLLER) {
       Futures.handleOutcome(
           response, answer -> {}, failure -> silence.recordLookupFailure(getNowMillis()));
@@ -167,15 +171,24 @@ final class BrokerConnections {
         addToQueue(
             RequestClass.METADATA,
             new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
-            ClientThread.REQUEST_TIMEOUT_MILLIS, OptionalLong.empty()));
+            ClientThread.REQUEST_TIMEOUT_MILLIS,
+            OptionalLong.empty()));
   }
 
   private CompletableFuture<AbstractResponse> addToQueue(
-      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis, OptionalLong connectedBeforeNanos) {
+      RequestClass requestClass,
+      AbstractRequest.Builder<?> builder,
+      int timeoutMillis,
+      OptionalLong connectedBeforeNanos) {
     lastSubmissionMillis = getNowMillis();
     Request request =
         new Request(
-            requestClass, builder, timeoutMillis, connectedBeforeNanos, lastSubmissionMillis, new CompletableFuture<>());
+            requestClass,
+            builder,
+            timeoutMillis,
+            connectedBeforeNanos,
+            lastSubmissionMillis,
+            new CompletableFuture<>());
     queuedRequests.add(request);
     return request.response();
   }

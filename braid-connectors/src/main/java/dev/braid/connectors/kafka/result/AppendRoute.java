@@ -40,6 +40,7 @@ record AppendRoute(long unfencedNanos, Map<Integer, Integer> leaderEpochs) {
                 partition ->
                     client
                         .thread()
-                        .hasConnectionBefore(client.metadata().getLeader(partition), unfencedNanos));
+                        .hasConnectionBefore(
+                            client.metadata().getLeader(partition), unfencedNanos));
   }
 }

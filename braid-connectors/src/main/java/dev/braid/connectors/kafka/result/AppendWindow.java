@@ -1,6 +1,5 @@
 package dev.braid.connectors.kafka.result;
 
-import org.jspecify.annotations.Nullable;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
 import java.util.Arrays;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time after a transaction in which a writer appends its rows without one (R10). An append

@@ -272,7 +272,8 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenCompose(
             hasFenced ->
                 hasFenced
-                    ? commitEmptyTransaction(new ProducerInitializer.Producer(coordinator, identity))
+                    ? commitEmptyTransaction(
+                        new ProducerInitializer.Producer(coordinator, identity))
                     : completedFuture(commit));
   }
 
@@ -408,7 +409,9 @@ public final class KafkaResultWriter implements ResultWriter {
         : prepareTransaction(identity).thenCompose(current -> writeTransaction(records, current));
   }
 
-  /** A broker that keeps running can then lose a successor's marker, and become the leader again. */
+  /**
+   * A broker that keeps running can then lose a successor's marker, and become the leader again.
+   */
   private boolean permitsUncleanElection() {
     return requireNonNull(batchSizeLimit).settings().permitsUncleanElection();
   }
@@ -436,7 +439,8 @@ public final class KafkaResultWriter implements ResultWriter {
   private CompletableFuture<Commit> writeTransaction(
       UncommittedRecords records, ProducerIdAndEpoch identity) {
     long timestampMillis = clock.getMillis();
-    return uploadRecords(records, ProducerSequences.ofTransaction(identity), /* route= */ null, timestampMillis)
+    return uploadRecords(
+            records, ProducerSequences.ofTransaction(identity), /* route= */ null, timestampMillis)
         .thenCompose(
             upload ->
                 upload
@@ -457,7 +461,8 @@ public final class KafkaResultWriter implements ResultWriter {
                   .thenApply(
                       commit -> {
                         // A successor writes its markers with the first id that is usable.
-                        if (canFenceForeignProducers && upload.hasUsedTopicId()
+                        if (canFenceForeignProducers
+                            && upload.hasUsedTopicId()
                             && coordinator.equals(initializer.getFirstCoordinator())) {
                           appendWindow.open(commit.nextProducer(), route);
                         }
@@ -467,7 +472,10 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private CompletableFuture<TransactionUpload> uploadRecords(
-      UncommittedRecords records, ProducerSequences sequences, @Nullable AppendRoute route, long timestampMillis) {
+      UncommittedRecords records,
+      ProducerSequences sequences,
+      @Nullable AppendRoute route,
+      long timestampMillis) {
     int limitBytes = limit.getLimitBytes();
     String transactionalId = coordinator.getTransactionalId();
     return checkTopic()
@@ -478,7 +486,8 @@ public final class KafkaResultWriter implements ResultWriter {
             executors.encoder())
         .thenComposeAsync(
             batches ->
-                uploadBatches(records, new TransactionUpload(client, transactionalId, route, batches)),
+                uploadBatches(
+                    records, new TransactionUpload(client, transactionalId, route, batches)),
             client.thread());
   }
 

@@ -2,25 +2,25 @@ package dev.braid.connectors.kafka.result;
 
 import static dev.braid.connectors.kafka.client.ClientThread.REQUEST_TIMEOUT_MILLIS;
 
-import dev.braid.connectors.kafka.client.RequestClass;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.requests.TransactionResult;
-import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
-import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
-import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 import dev.braid.connectors.kafka.client.Futures;
+import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
 import org.apache.kafka.common.message.DescribeProducersResponseData.PartitionResponse;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.requests.DescribeProducersRequest;
 import org.apache.kafka.common.requests.DescribeProducersResponse;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
+import org.apache.kafka.common.requests.WriteTxnMarkersRequest.TxnMarkerEntry;
+import org.apache.kafka.common.requests.WriteTxnMarkersResponse;
 
 /** What the leader of a partition knows about one producer id. */
 record PartitionProducer(Node leader, int partition, ProducerState state) {

@@ -3,7 +3,6 @@ package dev.braid.connectors.kafka.result;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.apache.kafka.common.KafkaException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -166,7 +166,8 @@ final class TransactionUpload {
     return sendOnRoute(leader, request).thenAccept(this::handleResponse);
   }
 
-  private CompletableFuture<ProduceResponse> sendOnRoute(Node leader, ProduceRequest.Builder request) {
+  private CompletableFuture<ProduceResponse> sendOnRoute(
+      Node leader, ProduceRequest.Builder request) {
     if (route == null) {
       return client.thread().sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS);
     }
