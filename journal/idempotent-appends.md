@@ -49,7 +49,7 @@ That marker has the epoch 30,001, so it is written once. If Kafka later returns 
 **A partition loses the successor's marker with its tail.** That takes a restart of its broker or an unclean election. So an append uses only a connection that is older than the writer's last
 successful write, and only while the leader epoch is the same (`AppendRoute`). Otherwise the writer uses a transaction, which the coordinator fences.
 
-`IdempotentAppendIT` has both cases. Two combinations are not excluded. In one, the permission is revoked between the predecessor's start and the loss of its id. In the other, an operator forces an unclean election
+`IdempotentAppendIT` and the model have both cases. Two combinations are not excluded. In one, the permission is revoked between the predecessor's start and the loss of its id. In the other, an operator forces an unclean election
 and the old leader returns without a restart, all while one request is paused or under way.
 
 ## The measurement

@@ -244,12 +244,14 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
-- A killed broker delayed rows in the topic by up to 11.9 s, and sinks needed 20 s more to become fresh.
+- A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover.
+- Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). A partition with over about 60,000 events/s sends more than four batches a second to every worker.
+- A sink's first write after each initialization is a transaction, and two [combinations of faults](idempotent-appends.md#two-holes-in-the-first-version) can let a late append pass its fence. No test runs appends with Kafka's ACLs, or with Kafka 4.0.
 - The check of `scale-run` has run with 272 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
 - The [store budget](store-budget.md#what-remains) does not limit the requests of a resumed job's downloads.
-- A commit takes several [replication rounds](sink-bursts.md), and `client.rack` is [not supported](follower-fetches.md).
+- In a topic with under 32 partitions a commit takes four [replication rounds](idempotent-appends.md), and `client.rack` is [not supported](follower-fetches.md).
 - `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
 
 ## Security

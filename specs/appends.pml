@@ -6,28 +6,35 @@
  * does. They run at any speed, so each may also stop for good, and any request may arrive
  * arbitrarily late. Kafka may lose any marker and abort any open transaction. The partition starts
  * empty, and gets no marker of a fence while it is empty. A writer's transaction may go to another
- * partition only.
+ * partition only. With ID_LOSS, Kafka may lose the transactional id once, which then gets a new
+ * producer id. With LOG_LOSS, the leader may restart once, without the markers after its last row.
  *
  * The property is that no writer appends a row without a transaction once a later process has
  * completed its fence. Each scan starts after that, so it finds all such rows of earlier writers.
  * markers.pml checks the rows of transactions.
  *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
- * CHECK WRITER_COUNT=3 FENCE_WITHOUT_MARKER UNREAD_MARKER APPEND_TO_EMPTY CLAIM_WITHOUT_MARKER
+ * CHECK WRITER_COUNT=2 FENCE_WITHOUT_MARKER UNREAD_MARKER APPEND_TO_EMPTY CLAIM_WITHOUT_MARKER
+ * CHECK WRITER_COUNT=2,ID_LOSS=1 NO_FOREIGN_FENCE
+ * CHECK WRITER_COUNT=2,LOG_LOSS=1 APPEND_ON_NEW_CONNECTION
  */
 
+#define FENCE_EPOCH 30
+
 /* The transaction coordinator. Ending a transaction raises the epoch, which its marker carries. */
+bit producerId;
 byte epoch;
 bool isOngoing, includesPartition, hasPendingMarker;
 
-/* The partition refuses a lower epoch than that of its last record or marker. */
-byte partitionEpoch;
-bool isEmpty = true;
+/* By producer id. The partition refuses a lower epoch than that of its last record or marker. */
+byte partitionEpochs[2], epochsAtLastRow[2];
+bool isEmpty = true, hasRestarted;
 
-/* The epochs of the markers in the partition, as a bit set. */
-int markerEpochs;
+/* By producer id, the epoch of the last marker of its coordinator, and its open rows. */
+byte markerEpochs[2];
+bool hasOpenRows[2];
 
-/* The highest epoch whose process has completed its fence. */
+/* The first epoch of the latest process that has completed its fence. */
 byte fencedEpoch;
 
 inline endTransaction() {
@@ -42,12 +49,25 @@ end:
   :: atomic { isOngoing -> endTransaction() }
   :: atomic { hasPendingMarker -> hasPendingMarker = false }
   :: atomic {
-       hasPendingMarker ->
+       hasPendingMarker && epoch >= partitionEpochs[producerId] ->
        hasPendingMarker = false;
        isEmpty = false;
-       partitionEpoch = epoch;
-       markerEpochs = markerEpochs | (1 << epoch)
+       hasOpenRows[producerId] = false;
+       partitionEpochs[producerId] = epoch;
+       markerEpochs[producerId] = epoch
      }
+#ifdef ID_LOSS
+  /* The epoch keeps rising, so that it still orders the processes. */
+  :: atomic { producerId == 0 -> producerId = 1; isOngoing = false; hasPendingMarker = false }
+#endif
+#ifdef LOG_LOSS
+  :: atomic {
+       !hasRestarted ->
+       hasRestarted = true;
+       partitionEpochs[0] = epochsAtLastRow[0];
+       markerEpochs[0] = 0
+     }
+#endif
   od
 }
 
@@ -61,7 +81,7 @@ inline require(condition) {
 
 /* A request to the coordinator waits for a pending marker, and stops a writer that is fenced. */
 inline checkEpoch() {
-  require(!hasPendingMarker && ownEpoch == epoch)
+  require(!hasPendingMarker && ownId == producerId && ownEpoch == epoch)
 }
 
 inline beginTransaction(isIncluded) {
@@ -69,25 +89,46 @@ inline beginTransaction(isIncluded) {
 }
 
 inline commitTransaction() {
-  atomic { checkEpoch(); endTransaction(); ownEpoch = epoch }
+  atomic { checkEpoch(); endTransaction(); ownEpoch = epoch; isConnectedAfterRestart = hasRestarted }
 }
 
+/* The marker must be stable, so no other producer's transaction may be open. */
 inline readMarker() {
-  require((markerEpochs >> ownEpoch) != 0);
-  hasMarker = true
+  atomic { require(markerEpochs[ownId] >= ownEpoch && !hasOpenRows[1 - ownId]); hasMarker = true }
+}
+
+inline writeRow() {
+  require(ownEpoch >= partitionEpochs[ownId]);
+  isEmpty = false;
+  partitionEpochs[ownId] = ownEpoch;
+#ifdef LOG_LOSS
+  epochsAtLastRow[ownId] = ownEpoch
+#endif
 }
 
 /* The partition is read after the initialization. */
 inline fenceWriters(writesMarker) {
-  atomic { require(!isOngoing && !hasPendingMarker); epoch++; ownEpoch = epoch; firstEpoch = epoch }
+  atomic {
+    require(!isOngoing && !hasPendingMarker);
+    epoch++;
+    ownId = producerId;
+    ownEpoch = epoch;
+    firstEpoch = epoch
+  }
   if
   :: writesMarker && !isEmpty ->
      beginTransaction(true);
      commitTransaction();
 #ifdef UNREAD_MARKER
-     hasMarker = true
+     hasMarker = true;
 #else
-     readMarker()
+     readMarker();
+#endif
+#ifndef NO_FOREIGN_FENCE
+     if
+     :: partitionEpochs[1 - ownId] > 0 -> partitionEpochs[1 - ownId] = FENCE_EPOCH
+     :: else
+     fi
 #endif
   :: else
   fi;
@@ -95,8 +136,9 @@ inline fenceWriters(writesMarker) {
 }
 
 active [WRITER_COUNT] proctype Writer() {
+  bit ownId;
   byte ownEpoch, firstEpoch;
-  bool hasMarker;
+  bool hasMarker, isConnectedAfterRestart;
 
 #ifdef FENCE_WITHOUT_MARKER
   fenceWriters(false);
@@ -105,7 +147,7 @@ active [WRITER_COUNT] proctype Writer() {
 #endif
   if
   :: beginTransaction(true);
-     atomic { require(ownEpoch >= partitionEpoch); isEmpty = false; partitionEpoch = ownEpoch }
+     atomic { writeRow(); hasOpenRows[ownId] = true }
      commitTransaction();
      readMarker()
   :: beginTransaction(false);
@@ -115,18 +157,20 @@ active [WRITER_COUNT] proctype Writer() {
   require(hasMarker);
 #endif
   atomic {
-    require(ownEpoch >= partitionEpoch);
-    assert(firstEpoch >= fencedEpoch);
-    isEmpty = false;
-    partitionEpoch = ownEpoch
+#ifndef APPEND_ON_NEW_CONNECTION
+    require(isConnectedAfterRestart == hasRestarted);
+#endif
+    writeRow();
+    assert(firstEpoch >= fencedEpoch)
   }
 stopped:
   skip
 }
 
 active proctype ClaimKeeper() {
+  bit ownId;
   byte ownEpoch, firstEpoch;
-  bool hasMarker;
+  bool hasMarker, isConnectedAfterRestart;
 
 #ifdef CLAIM_WITHOUT_MARKER
   fenceWriters(false);
