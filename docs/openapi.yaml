@@ -436,6 +436,30 @@ paths:
                   pending_tasks: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/jobs/{job}/rescale:
+    parameters:
+      - $ref: "#/components/parameters/job"
+    post:
+      operationId: rescaleJob
+      summary: Begin to multiply the aggregate tasks of each view
+      security: [{}, { adminToken: [] }]
+      parameters:
+        - name: parallelism
+          in: query
+          required: true
+          description: A multiple of the job's parallelism.
+          schema: { type: integer, minimum: 1, maximum: 100000 }
+        - { name: instance, in: query, description: Another job with the same name gets 409., schema: { type: string } }
+      responses:
+        "202":
+          description: The start is stored. The rescale is complete when `rescale` is null.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Job" }
+        "400": { $ref: "#/components/responses/Error" }
+        "409": { $ref: "#/components/responses/Error" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/jobs/{job}/definition:
     parameters:
       - $ref: "#/components/parameters/job"
@@ -884,6 +908,16 @@ components:
         instance: { type: string, description: What tells this job from earlier and later jobs with its name. }
         resume_count: { type: integer, description: How often the job has been resumed. }
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
+        parallelism: { type: integer, description: "The aggregate tasks of each view, after any rescale in progress." }
+        rescale:
+          type: [object, "null"]
+          required: [phase, previous_parallelism, parent_count, split_count, inherited_bytes]
+          properties:
+            phase: { type: string, enum: [preparing, splitting, rewriting, deleting] }
+            previous_parallelism: { type: integer }
+            parent_count: { type: integer }
+            split_count: { type: integer }
+            inherited_bytes: { type: integer }
         task_count: { type: integer }
         running_task_count: { type: integer }
         statistics_age_ms: { type: integer, description: The age of the oldest statistics in the reply. }

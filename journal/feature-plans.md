@@ -23,16 +23,6 @@ In an owner's row the sinks' marks follow the view's words, and in a partial tas
 Order: (1) store the layout, and restart receivers and sinks in place, so that they accept both widths; (2) each source proposes a start offset at or above its emit limit, as `RuleSwitch` and `RuleSwitchPlanner` do; (3) the evaluator
 emits neutral values before it. `ValueHash` already keeps sinks from repeating a version. Report the offsets as `RuleSwitchReport` does. `OutputChanges.appendsColumns` is where the update is recognized.
 
-## Rescaling
-1. `Parallelism` gains `originalAggregateCount`. `KeyRouter.getCandidate` hashes `owner.index() % original`, and `HotKeyThreshold` and `partialCount` use the original. Land that alone.
-2. The topology gets the target count and a set of retired parents. `KeyRouter.getOwnerIndex` returns the child only if its parent is retired. Task ids stay unique if child `j < N` reuses its parent's id, so give it a prefix suffix, as `-rebuild-N` does in `formatTaskPath`.
-3. Sources (`DeltaGroup`, `OutputBuffer`, `ReceiverIndex`, `Receivers`) and `PartialOutput` group by the new modulus, and `Subscription` names its own. This is the largest step, and it changes the packet format.
-4. Children preload with `CheckpointCopy` from the parent's prefix, beside `TaskPreloader`. Do not use `BaseCopy` or `BaseMetadata`: they retire slots and unconfirm all rows, which is right only for new topics.
-5. The parent hands over as in a planned move (`Successor.Phase.HANDOVER`, `prepareHandover`). One write retires it, starts the children above its epoch and restarts the sink tasks that `KeyRouter.listSinkSenders` connects.
-6. A child filters keys in `RunMerger`, `RunScan` and `RowLoader`, beside the `Horizon` filter. `KeyOwnershipCheck` must accept inherited runs. `StoredSlots.keyCount`, the window counts and `StoredExpiredCounts` cannot be split: extend `specs/expiry.pml` first.
-7. `ExportCursor` holds the count. `CopyWriter` already repeats a copy during which the topology changes.
-A cheaper first step is a rescale into a new job: `CopyReader` could give each child the parent's runs. It needs only steps 1 and 6, but new topics and a pause.
-
 ## Deduplication
 It goes through a topic: one job writes the first copy of each id, and a second job counts that topic.
 1. SQL: `SELECT DISTINCT ON (id) *` gives a view with one blob (the payload), the last copy's time, a required retention and exactly one sink. No HTTP reads, rankings, added sinks or imports (`ImportedColumns.listColumns`).
@@ -48,5 +38,4 @@ It goes through a topic: one job writes the first copy of each id, and a second 
 - Tests of 410 for an expired window by prefix, of a ranking on a hopping view, and of rankings after a resume or `--from`.
 - An alternating benchmark of the main job with and without the header branch in `KeyHash` and `KeyRouter`, and of ingest with a ranking.
 - A run with state beyond memory on real processes, and one with many owners.
-- Rescaling must route by `KeyRouter.computeRoutingHash`, and change `listPrefixOwners` too.
 - An import into a distributed view was checked once by a script (100,000 rows), and has no test. `braid run` sorts distributed keys by their prefix length first.

@@ -106,7 +106,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## SQL
 
-- Deduplication, rescaling, dropping a view or sink, and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
+- Deduplication, dropping a view or sink, and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
 - An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
 - The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
 - The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.

@@ -9,6 +9,7 @@ import dev.braid.cli.job.ExportCommand;
 import dev.braid.cli.job.GetCommand;
 import dev.braid.cli.job.ListCommand;
 import dev.braid.cli.job.RepairCommand;
+import dev.braid.cli.job.RescaleCommand;
 import dev.braid.cli.job.RestartCommand;
 import dev.braid.cli.job.SchemasCommand;
 import dev.braid.cli.job.SqlCommand;
@@ -66,6 +67,7 @@ public final class Braid {
           TasksCommand.class,
           RestartCommand.class,
           BackupCommand.class,
+          RescaleCommand.class,
           RepairCommand.class,
           SchemasCommand.class,
           CancelCommand.class,

@@ -70,6 +70,9 @@ final class Convergence {
         return topology.getTaskName(task) + " does not run";
       }
     }
+    if (topology.parallelism().rescale() != null) {
+      return "the rescale is not complete: " + topology.parallelism().rescale();
+    }
     for (WorkerProcess worker : cluster.listWorkers()) {
       if (!worker.isReady()) {
         return worker.getMachine() + " is not ready";

@@ -4,11 +4,12 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadResult;
-import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.routing.Shard;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.runtime.SimulationContext;
@@ -37,7 +38,8 @@ final class ExportClient {
   private final Simulation simulation;
   private final SimulationContext context;
   private final SeededRandom random;
-  private final TaskId owner;
+  private TaskId owner;
+  private int ownerCount;
   private long fromHash = RowPage.START;
   private int requestCount;
   private int passCount;
@@ -48,6 +50,7 @@ final class ExportClient {
     this.context = simulation.getContext();
     this.random = context.random().split();
     this.owner = owner;
+    this.ownerCount = simulation.getTopology().parallelism().aggregateCount();
   }
 
   int getPassCount() {
@@ -77,16 +80,19 @@ final class ExportClient {
   }
 
   void requestPage() {
+    JobTopology topology = simulation.getTopology();
+    if (topology.parallelism().aggregateCount() > ownerCount) {
+      // A cursor from before a rescale is refused, so the export starts again with one child.
+      int childNumber = random.nextInt(topology.parallelism().aggregateCount() / ownerCount);
+      owner = new TaskId(owner.kind(), owner.stage(), owner.index() + childNumber * ownerCount);
+      ownerCount = topology.parallelism().aggregateCount();
+      fromHash = RowPage.START;
+    }
     WorkerLoop loop = simulation.getClient().drawLoop();
     int requestNumber = ++requestCount;
     long requestNanos = context.getNanos();
     PageRequest request =
-        new PageRequest(
-            simulation.getTopology().id(),
-            owner,
-            fromHash,
-            random.chooseInt(1, 5, 100),
-            TIMEOUT_NANOS);
+        new PageRequest(topology, owner, fromHash, random.chooseInt(1, 5, 100), TIMEOUT_NANOS);
     Runnable maybeRequestNext =
         () -> {
           if (requestNumber == requestCount) {
@@ -123,7 +129,7 @@ final class ExportClient {
         simulation.getPlan().views().get(owner.stage()).findExpiringWindow().isPresent();
     List<KeyHistory> keys = new ArrayList<>();
     List<ReadResult> results = new ArrayList<>();
-    for (KeyHistory key : listKeys(request.fromHash(), page.endHash())) {
+    for (KeyHistory key : listKeys(request, page.endHash())) {
       ReadResult row = rows.remove(new String(key.encodeKey(), UTF_8));
       if (row != null || !mayOmitKeys) {
         keys.add(key);
@@ -141,16 +147,17 @@ final class ExportClient {
         .accept(results);
   }
 
-  private List<KeyHistory> listKeys(long firstHash, long endHash) {
-    KeyRouter router = new KeyRouter(simulation.getTopology());
+  private List<KeyHistory> listKeys(PageRequest request, long endHash) {
+    Shard shard = new Shard(request.owner().index(), request.parallelism().aggregateCount());
     return simulation.getProducer().getKeys().stream()
         .filter(
             key -> {
               byte[] bytes = key.encodeKey();
               long hash = KeyHash.hashKey(bytes, 0, bytes.length);
-              return hash >= firstHash
+              return hash >= request.fromHash()
                   && RowPage.isBefore(hash, endHash)
-                  && router.getOwner(key.getView(), bytes).equals(owner);
+                  && key.getView() == owner.stage()
+                  && shard.containsKey(bytes, 0, bytes.length);
             })
         .toList();
   }

@@ -35,7 +35,10 @@ public record SeedRun(
   /** The seeds from this one up to {@link #FIRST_OVERLAP_SEED} run a {@link FailoverSchedule}. */
   static final long FIRST_FAILOVER_SEED = 1_000_000_000;
 
-  /** Every seed from this one on checks P3 and P4 under overlapping faults. */
+  /**
+   * The seeds from this one up to {@link #FIRST_RESCALE_SEED} check P3 and P4 under overlapping
+   * faults.
+   */
   static final long FIRST_OVERLAP_SEED = 2_000_000_000;
 
   /**
@@ -51,6 +54,9 @@ public record SeedRun(
    * and for their negations.
    */
   static final long FIRST_APPEND_SEED = 800_000_000;
+
+  /** Every seed from this one on, and its negation, rescales the job during the faults. */
+  static final long FIRST_RESCALE_SEED = 3_000_000_000L;
 
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
@@ -71,7 +77,8 @@ public record SeedRun(
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
     Violation violation = null;
     boolean hasAllAggregates = seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0;
-    boolean hasWindows = Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2;
+    boolean hasWindows =
+        Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2 && Math.abs(seed) < FIRST_RESCALE_SEED;
     try {
       if (seed >= FIRST_FAILOVER_SEED && seed < FIRST_OVERLAP_SEED) {
         runFailovers(seed, context, hasAllAggregates, hasWindows);
@@ -82,11 +89,12 @@ public record SeedRun(
             hasAllAggregates,
             hasWindows,
             seed < 0,
-            seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0,
+            // Damage can stop a rescale for good, and the update would wait for it.
+            seed % SEEDS_PER_RUN_WITH_LIFE_CYCLE == 0 && seed > -FIRST_RESCALE_SEED,
             Math.floorMod(seed, SEEDS_PER_RUN_WITH_UPGRADE) == 3
-                && seed < FIRST_OVERLAP_SEED
+                && Math.abs(seed) < FIRST_OVERLAP_SEED
                 && !readsAvro(seed),
-            seed >= FIRST_OVERLAP_SEED);
+            seed >= FIRST_OVERLAP_SEED && seed < FIRST_RESCALE_SEED);
       }
     } catch (Violation found) {
       if (UnrecordedLosses.isCauseOf(found)) {
@@ -137,7 +145,9 @@ public record SeedRun(
       boolean hasUpgrade,
       boolean hasOverlap) {
     SeededRandom random = context.random().split();
-    boolean hasSingleFault = random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade;
+    boolean hasRescale = Math.abs(seed) >= FIRST_RESCALE_SEED;
+    boolean hasSingleFault =
+        random.drawChance(SINGLE_FAULT_SHARE) && !hasDamage && !hasUpgrade && !hasRescale;
     boolean checksIsolation = hasSingleFault || hasOverlap;
     Scenario scenario =
         Scenario.drawScenario(
@@ -188,6 +198,10 @@ public record SeedRun(
       upgrade.upgradeCluster();
       upgrade.delayProposals(random);
     }
+    RescaleOperator rescales = hasRescale ? new RescaleOperator(simulation) : null;
+    if (rescales != null) {
+      rescales.scheduleRescales();
+    }
     FaultSchedule schedule = new FaultSchedule(simulation, workload);
     if (checksIsolation) {
       simulation.runUntilAllTasksRun();
@@ -203,6 +217,9 @@ public record SeedRun(
     if (hasDamage) {
       simulation.runFor(MAX_DAMAGE_DELAY_NANOS);
     }
+    if (rescales != null) {
+      rescales.stopFaults();
+    }
     simulation.getFaults().healCluster();
     simulation.runFor(random.nextLong(SECOND));
     workload.stopProducing();
@@ -210,6 +227,10 @@ public record SeedRun(
       lifeCycle.finishChanges();
     }
     boolean hasConverged = simulation.runUntilConverged();
+    if (hasConverged && rescales != null) {
+      simulation.runUntil("the last rescale has begun", rescales::hasRequestedAll);
+      hasConverged = simulation.runUntilConverged();
+    }
     if (hasConverged && random.drawChance(0.3)) {
       hasConverged = restartCluster(simulation, workload);
     }

@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.PreloadAssignment;
@@ -10,7 +11,9 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -18,6 +21,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.metadata.SourceOffsets;
+import dev.braid.simulation.checker.FencingChecker;
 import dev.braid.simulation.checker.LocalRecoveryChecker;
 import dev.braid.simulation.cluster.TaskObserver;
 import dev.braid.simulation.cluster.TaskRegistry;
@@ -47,10 +51,16 @@ public final class TaskMonitor implements TaskObserver {
           TaskMetric.EXPIRED_EVENTS,
           TaskMetric.SPILLED_EDGES);
 
+  private record Epoch(TaskId task, int number) {}
+
   private final Simulation simulation;
   private final SimulationContext context;
   private final TaskRegistry registry = new TaskRegistry();
   private final Map<TaskId, TaskStatistics> latestStatistics = new HashMap<>();
+
+  /** A parent and its first child have the same id, but not the same storage prefix. */
+  private final Map<Epoch, Parallelism> parallelismsByEpoch = new HashMap<>();
+
   private @Nullable JobTopology topology;
   private boolean isRetentionEnabled;
 
@@ -118,6 +128,7 @@ public final class TaskMonitor implements TaskObserver {
       if (topology == null
           || (topology.awaitsStart() && !job.getTopology().awaitsStart())
           || countSwitchChanges(job.getTopology()) > countSwitchChanges(topology)
+          || measureRescales(job.getTopology()) > measureRescales(topology)
           || job.getTopology().countTasks() > topology.countTasks()
           || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
         topology = job.getTopology();
@@ -126,6 +137,9 @@ public final class TaskMonitor implements TaskObserver {
       }
     }
     for (TaskAssignment task : assignment.tasks()) {
+      parallelismsByEpoch.putIfAbsent(
+          new Epoch(task.task(), task.epoch()),
+          assignment.jobs().get(0).getTopology().parallelism());
       countMove(loop, task);
       registry.handleAssignment(loop, task);
       simulation
@@ -155,7 +169,12 @@ public final class TaskMonitor implements TaskObserver {
       context.coverage().countPath("recovery of " + report.task().kind());
       simulation.getClient().readOwnedKeys(loop, report.task());
     }
-    String storagePrefix = simulation.getTopology().getStoragePrefix(report.task());
+    JobTopology job = simulation.getTopology();
+    job =
+        job.withParallelism(
+            parallelismsByEpoch.getOrDefault(
+                new Epoch(report.task(), report.epoch()), job.parallelism()));
+    String storagePrefix = job.getStoragePrefix(report.task());
     if (report.state() == TaskState.CATCHING_UP) {
       Optional<RestoredCheckpoint> checkpoint = loop.findRestoredCheckpoint(storagePrefix);
       if (checkpoint.isPresent()) {
@@ -172,7 +191,7 @@ public final class TaskMonitor implements TaskObserver {
     if (!hasLostSpilledRows) {
       simulation.getCheckers().getTaskFailure().checkReport(taskName, report, isSuperseded);
     }
-    simulation.getCheckers().getFencing().checkReport(storagePrefix, loop, report);
+    checkFencing(job, loop, report);
     simulation
         .getCheckers()
         .getLocalRecovery()
@@ -213,6 +232,31 @@ public final class TaskMonitor implements TaskObserver {
     return job.ruleSwitches().offsets().values().stream()
         .mapToLong(offset -> offset == PartitionRules.PENDING_OFFSET ? 1 : 2)
         .sum();
+  }
+
+  /** Returns a number that rises with each stored step of a rescale. */
+  private static long measureRescales(JobTopology job) {
+    Rescale rescale = job.parallelism().rescale();
+    long stepCount =
+        rescale == null
+            ? Integer.MAX_VALUE
+            : rescale.countSplitParents() + (rescale.areChildrenIndependent() ? 1 : 0);
+    return ((long) job.parallelism().aggregateCount() << Integer.SIZE) + stepCount;
+  }
+
+  /**
+   * A child's start fences its parent (R16). An epoch that only preloads the parent has no state.
+   */
+  private void checkFencing(JobTopology job, WorkerLoop loop, TaskReport report) {
+    FencingChecker checker = simulation.getCheckers().getFencing();
+    if (job.inheritsState(report.task()) && report.state() == TaskState.CATCHING_UP) {
+      TaskId parent = requireNonNull(job.parallelism().rescale()).getParent(report.task());
+      checker.recordChildStart(job.deriveParentJob().getStoragePrefix(parent), report.epoch());
+      context.coverage().countPath("child started");
+    }
+    if (!job.parallelism().awaitsSplit(report.task())) {
+      checker.checkReport(job.getStoragePrefix(report.task()), loop, report);
+    }
   }
 
   private void countMove(WorkerLoop loop, TaskAssignment task) {

@@ -71,6 +71,7 @@ class FencingCheckerTest {
             progress,
             0,
             false,
+            /* isIndependentChild= */ false,
             CheckpointRecord.NONE,
             List.of()));
   }

@@ -39,6 +39,9 @@ class PrefixScheduleTest {
       """;
   private static final RowOrder ORDER = new RowOrder("revenue", true);
 
+  /** From this seed on, the job is also rescaled. */
+  private static final int FIRST_RESCALE_SEED = 100;
+
   private SalesJob job;
 
   @Test
@@ -70,7 +73,7 @@ class PrefixScheduleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, FIRST_RESCALE_SEED, FIRST_RESCALE_SEED + 1})
   void listsNeverLoseAnItemUnderRandomFaults(int seed) {
     long memoryBytes = seed % 2 == 0 ? 64 << 20 : 64 << 10;
     job =
@@ -91,6 +94,9 @@ class PrefixScheduleTest {
       if (round % 50 == 25) {
         job.injectRandomFault(random);
       }
+      if (seed >= FIRST_RESCALE_SEED && round == 20) {
+        new RescaleScript(job.script).beginRescale(2 * SalesJob.OWNER_COUNT);
+      }
       job.simulation.runFor(100 * MILLISECOND);
       List<Map.Entry<String, Long>> rows = listItems("big", 1 + random.nextInt(300));
       if (rows != null) {
@@ -102,6 +108,7 @@ class PrefixScheduleTest {
       }
     }
     job.script.faults.healCluster();
+    job.simulation.runUntil("no rescale is in progress", new RescaleScript(job.script)::isComplete);
 
     assertThat(listedItems).hasSizeGreaterThan(500);
     waitUntilExact("big");
@@ -135,6 +142,7 @@ class PrefixScheduleTest {
         PageRequest request =
             new PageRequest(
                 topology.id(),
+                topology.parallelism(),
                 new TaskId(TaskKind.AGGREGATE, 0, owner),
                 hash,
                 pageRowCount,

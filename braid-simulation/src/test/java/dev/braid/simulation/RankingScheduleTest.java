@@ -37,6 +37,9 @@ class RankingScheduleTest {
       FROM TUMBLE(events, ts, INTERVAL '1' SECOND) GROUP BY seller, window_start;
       """;
 
+  /** From this seed on, the job is also rescaled. */
+  private static final int FIRST_RESCALE_SEED = 100;
+
   private SalesJob job;
 
   @Test
@@ -165,7 +168,7 @@ class RankingScheduleTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, FIRST_RESCALE_SEED, FIRST_RESCALE_SEED + 1})
   void everyReadUnderRandomFaultsIsJustifiedByItsTime(int seed) {
     long memoryBytes = seed % 2 == 0 ? 64 << 20 : 64 << 10;
     job =
@@ -187,6 +190,9 @@ class RankingScheduleTest {
       if (round % 60 == 30) {
         job.injectRandomFault(random);
       }
+      if (seed >= FIRST_RESCALE_SEED && round == 20) {
+        new RescaleScript(job.script).beginRescale(2 * SalesJob.OWNER_COUNT);
+      }
       job.simulation.runFor(100 * MILLISECOND);
       TopResult result = readTop(TopRequest.NO_WINDOW);
       if (result != null && result.status() == TopResult.Status.OK) {
@@ -195,6 +201,7 @@ class RankingScheduleTest {
       }
     }
     job.script.faults.healCluster();
+    job.simulation.runUntil("no rescale is in progress", new RescaleScript(job.script)::isComplete);
 
     waitUntilExact();
     assertThat(checkedCount).isGreaterThan(150);

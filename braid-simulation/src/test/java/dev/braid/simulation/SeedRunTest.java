@@ -20,6 +20,7 @@ class SeedRunTest {
   private static final int FAILOVER_SEED_COUNT = 100;
   private static final int APPEND_SEED_COUNT = 60;
   private static final int OVERLAP_SEED_COUNT = 50;
+  private static final int RESCALE_SEED_COUNT = 40;
 
   private static final List<String> REQUIRED_REPAIRS =
       List.of(
@@ -96,6 +97,21 @@ class SeedRunTest {
             "bounded fault CUT_FROM_KAFKA",
             "bounded fault LOSSY_WORKER",
             "bounded fault STARVED_CLUSTER"));
+  }
+
+  @Test
+  void rescalesKeepEveryPromiseUnderFaultsAndDamage() {
+    assertSeedsPass(
+        LongStream.range(0, RESCALE_SEED_COUNT)
+            .map(index -> SeedRun.FIRST_RESCALE_SEED + index)
+            .flatMap(seed -> LongStream.of(seed, -seed)),
+        List.of(
+            "child started",
+            "restart during a rescale",
+            "split key",
+            "rows exported",
+            "sink added to an existing view",
+            "checkpoints destroyed after a backup"));
   }
 
   @Test

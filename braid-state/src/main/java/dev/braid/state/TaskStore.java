@@ -30,6 +30,9 @@ public interface TaskStore {
    */
   boolean isRestoredFromPredecessor();
 
+  /** Returns whether the restored checkpoint is one of the {@link ParentStore}. */
+  boolean isRestoredFromParent();
+
   /** Returns whether the restored checkpoint is of a release that stored no state name. */
   boolean isRestoredWithoutStateName();
 
@@ -146,6 +149,15 @@ public interface TaskStore {
 
   /** Returns the size of the current runs, which a successor would have to download. */
   long getStateBytes();
+
+  /**
+   * Returns whether neither this epoch nor a later one needs an object of a {@link ParentStore}:
+   * the store has no parent, or this epoch has written a backup without such an object.
+   */
+  boolean isIndependent();
+
+  /** Returns the size of the parent's runs that the store has yet to rewrite. */
+  long getInheritedBytes();
 
   /** Abandons all work and frees the memory. No callback runs afterwards. */
   void close();

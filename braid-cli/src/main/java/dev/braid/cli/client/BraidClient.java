@@ -170,6 +170,17 @@ public final class BraidClient {
     return getJson(formatJobPath(job));
   }
 
+  /** Begins to multiply the aggregate tasks of each view, and returns the job's status. */
+  public JsonNode rescaleJob(String job, String instance, int parallelism) {
+    String target =
+        formatJobPath(job)
+            + "/rescale?parallelism="
+            + parallelism
+            + "&instance="
+            + encodeSegment(instance);
+    return transport.sendRequest(new ApiRequest("POST", target, "", true, CHANGE_TIMEOUT));
+  }
+
   public JsonNode listJobs() {
     return getJson("/v1/jobs");
   }

@@ -109,6 +109,10 @@ public final class StatusCommand implements Runnable {
 
   private static void printJob(JsonNode status, PrintWriter output) {
     Table.ofObjects(List.of(status), JOB_FIELDS).print(output);
+    if (status.hasNonNull("rescale")) {
+      output.println();
+      output.println("Rescale: " + RescaleCommand.describeProgress(status));
+    }
     printProblems(status, output);
     printSection("Result topics", status.path("sinks"), output, "topic", "sink", "view", "lag_ms");
     printSection(

@@ -13,6 +13,7 @@ import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -24,10 +25,12 @@ import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.read.WindowSubsets;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.Checkpointer;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
 import java.util.Arrays;
@@ -42,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AggregateTask implements Task, Checkpointer.Subject, WindowExpiry.Owner {
   private final TaskContext context;
+
+  /** A reader that does not know of a split sends the keys of all children to the first (R16). */
+  private final KeyFilter ownKeys;
 
   private final Slots slots;
   private final @Nullable WindowExpiry expiry;
@@ -75,6 +81,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     OwnerMetadata metadata = (OwnerMetadata) Checkpointer.restoreMetadata(context, store);
     boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
     this.context = context;
+    Parallelism parallelism = context.getTopology().parallelism();
+    Shard shard = Shard.ofOwner(parallelism, context.getId());
+    this.ownKeys = shard.modulus() == parallelism.countOriginalOwners() ? KeyFilter.ALL : shard;
     this.slots =
         new Slots(
             store,
@@ -100,7 +109,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
     this.candidates = new CandidateServer(context, ownedRows);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
-    slots.restoreFrom(metadata.slots());
+    slots.restoreFrom(metadata.slots(), ownKeys);
     deltas.recordSlotPositions(metadata.slotPositions());
     this.precedesReset = slots.applyResets(context.getTopology().repairs()) && hasCheckpoint;
     this.partialInput =
@@ -130,7 +139,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.getServices().outbox(),
             context.createHeader(MessageType.PAGE_REPLY),
             () -> context.getTopology().plan().views().get(view),
-            ownedRows);
+            ownedRows,
+            shard,
+            parallelism.countOriginalOwners());
     // No epoch restores a state of an earlier release once the task has a backup.
     if (store.getBackup().getCheckpoint().isEmpty()) {
       for (int mark = 0; mark < sinks.length; mark++) {
@@ -465,6 +476,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   /** Reads the key before the barrier too, so that its value is loaded by then. */
   private ReadResult readKey(byte[] key) {
+    if (!ownKeys.containsKey(key, 0, key.length)) {
+      return ReadResult.UNAVAILABLE;
+    }
     long completeThroughMillis = completeThrough.getKeyMillis(key);
     ReadResult result = ownedRows.readKey(key, completeThroughMillis);
     return releaseResult(result, completeThroughMillis);
@@ -475,6 +489,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     List<byte[]> keys = WindowSubsets.listKeys(subset, view);
     long completeThroughMillis = Long.MAX_VALUE;
     for (byte[] key : keys) {
+      if (!ownKeys.containsKey(key, 0, key.length)) {
+        return ReadResult.UNAVAILABLE;
+      }
       completeThroughMillis = Math.min(completeThroughMillis, completeThrough.getKeyMillis(key));
     }
     return releaseResult(

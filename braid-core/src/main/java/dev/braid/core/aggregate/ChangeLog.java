@@ -40,9 +40,9 @@ final class ChangeLog {
   private final Map<ByteBuffer, Change> changes = new LinkedHashMap<>();
 
   /**
-   * By the index of an owner, the last stamp of its keys that have left the log. An owner's stamp
-   * stands still while its edge is closed, and other owners' keys must not then cost it a table
-   * scan.
+   * By the original index of an owner, the last stamp of its keys that have left the log. An
+   * owner's stamp stands still while its edge is closed, and other owners' keys must not then cost
+   * it a table scan.
    */
   private final Int2LongMap forgottenStamps = new Int2LongOpenHashMap(0);
 
@@ -96,7 +96,7 @@ final class ChangeLog {
    * stamp}.
    */
   boolean hasAllChangesAfter(int owner, long stamp) {
-    return stamp >= forgottenStamps.get(owner);
+    return stamp >= forgottenStamps.get(router.getOriginalIndex(owner));
   }
 
   Stream<byte[]> streamKeysChangedAfter(long stamp) {
@@ -135,7 +135,8 @@ final class ChangeLog {
       changes.remove(ByteBuffer.wrap(oldest.key()));
       keyBytes -= oldest.key().length;
       forgottenStamps.put(
-          router.getOwnerIndex(oldest.key(), 0, oldest.key().length), oldest.stamp());
+          router.getOriginalIndex(router.getOwnerIndex(oldest.key(), 0, oldest.key().length)),
+          oldest.stamp());
     }
   }
 }

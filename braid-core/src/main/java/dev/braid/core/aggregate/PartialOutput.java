@@ -4,17 +4,22 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.ExpiryReport;
+import dev.braid.core.channel.Message;
+import dev.braid.core.channel.RowStatus;
+import dev.braid.core.channel.Subscription;
 import dev.braid.core.edge.AppliedPositions;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -60,6 +65,15 @@ final class PartialOutput implements UnconfirmedRows.Table {
   /** By edge. It is null while the edge is closed, and the next snapshot finds all changes. */
   private final @Nullable UnqueuedRows[] unqueuedRows;
 
+  /** The indexes of the owners that have sent a status with the job's count as their modulus. */
+  private final BitSet knownChildren = new BitSet(0);
+
+  /** The indexes of the owners whose edge also has the rows of their other children. */
+  private final BitSet subscribedParents = new BitSet(0);
+
+  /** The modulus of those owners, or 0 if there has been none. */
+  private int parentCount;
+
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
   private final byte[][] blobBuffer;
@@ -93,6 +107,44 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   int findEdge(byte[] key, int offset, int length) {
     int ownerIndex = context.getRouter().getOwnerIndex(key, offset, length);
+    if (parentCount > 0 && subscribedParents.get(ownerIndex % parentCount)) {
+      ownerIndex %= parentCount;
+    }
+    return findOwnerEdge(ownerIndex);
+  }
+
+  /**
+   * Takes an owner's status, and returns whether it opens a subscription. A parent gets the rows of
+   * all its children on one edge, until one of them subscribes (R16).
+   */
+  boolean handleStatus(Message message, boolean isPublishing) {
+    Shard shard = Shard.ofSender(context.getTopology().parallelism(), message.header());
+    if (shard.modulus() == context.getTopology().parallelism().aggregateCount()) {
+      recordChild(shard.index());
+    } else if (isCurrentParent(shard, message)) {
+      parentCount = shard.modulus();
+      subscribedParents.set(shard.index());
+    } else {
+      return false;
+    }
+    return sender.handleStatus(message, isPublishing);
+  }
+
+  private void recordChild(int ownerIndex) {
+    knownChildren.set(ownerIndex);
+    if (parentCount > 0 && subscribedParents.get(ownerIndex % parentCount)) {
+      subscribedParents.clear(ownerIndex % parentCount);
+      sender.closeEdge(findOwnerEdge(ownerIndex % parentCount));
+    }
+  }
+
+  private boolean isCurrentParent(Shard shard, Message message) {
+    Subscription subscription = RowStatus.readFrom(message.copyPayload().payload()).subscription();
+    return subscription.senderEpoch() == context.getEpoch()
+        && knownChildren.stream().noneMatch(child -> child % shard.modulus() == shard.index());
+  }
+
+  private int findOwnerEdge(int ownerIndex) {
     return sender.findEdge(new TaskId(TaskKind.AGGREGATE, context.getId().stage(), ownerIndex));
   }
 

@@ -248,7 +248,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   }
 
   private void handleOwnerStatus(Message message) {
-    if (owners.handleStatus(message, isPublishing())) {
+    if (output.handleStatus(message, isPublishing())) {
       nextEpochCheckNanos = 0;
     }
   }

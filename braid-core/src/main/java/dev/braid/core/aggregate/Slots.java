@@ -11,6 +11,7 @@ import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.WindowKey;
 import dev.braid.state.Horizon;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
@@ -77,14 +78,22 @@ final class Slots {
   }
 
   /** Takes the totals of a checkpoint, and converts the slots of an earlier release. */
-  void restoreFrom(StoredSlots stored) {
+  void restoreFrom(StoredSlots stored, KeyFilter ownKeys) {
     resetCounts = stored.resetCounts().clone();
     keyCount = stored.keyCount();
     baseSealMillis = stored.baseSealMillis();
     if (windowCounts != null) {
       windowCounts.restoreFrom(stored.windowCounts());
     }
-    ResidentRowMigration.drainRows(store, layout, candidates.size(), this::convertResidentRow);
+    ResidentRowMigration.drainRows(
+        store,
+        layout,
+        candidates.size(),
+        (key, offset, length, words, blobs) -> {
+          if (ownKeys.containsKey(key, offset, length)) {
+            convertResidentRow(key, offset, length, words, blobs);
+          }
+        });
   }
 
   StoredSlots captureState() {

@@ -209,6 +209,9 @@ public final class MessageCodec {
     }
   }
 
+  private static final int HANDOVER_FLAG = 1;
+  private static final int INDEPENDENT_CHILD_FLAG = 2;
+
   private MessageCodec() {}
 
   public static byte[] encodeEnvelope(Envelope envelope) {
@@ -332,7 +335,9 @@ public final class MessageCodec {
     }
     report.stopProgress().writeTo(writer);
     writer.writeVarLong(report.knownSinkCount());
-    writer.writeBoolean(report.needsHandover());
+    writer.writeByte(
+        (report.needsHandover() ? HANDOVER_FLAG : 0)
+            | (report.isIndependentChild() ? INDEPENDENT_CHILD_FLAG : 0));
     report.checkpoints().writeTo(writer);
     ResultLoss.writeList(report.resultLosses(), writer);
   }
@@ -342,17 +347,25 @@ public final class MessageCodec {
     TaskId task = TaskId.unpack(reader.readVarInt());
     int epoch = reader.readVarInt();
     TaskState state = FieldCodec.readEnum(reader, TaskState.class);
+    long restoredBytes = reader.readVarLong();
+    String cause = reader.readBoolean() ? reader.readString() : null;
+    Diagnosis diagnosis =
+        state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL;
+    StopProgress stopProgress = StopProgress.readFrom(reader);
+    int knownSinkCount = reader.readVarInt();
+    int flags = reader.readByte();
     return new TaskReport(
         jobId,
         task,
         epoch,
         state,
-        reader.readVarLong(),
-        reader.readBoolean() ? reader.readString() : null,
-        state == TaskState.FAILED ? Diagnosis.readFrom(reader) : Diagnosis.EXTERNAL,
-        StopProgress.readFrom(reader),
-        reader.readVarInt(),
-        reader.readBoolean(),
+        restoredBytes,
+        cause,
+        diagnosis,
+        stopProgress,
+        knownSinkCount,
+        (flags & HANDOVER_FLAG) != 0,
+        (flags & INDEPENDENT_CHILD_FLAG) != 0,
         CheckpointRecord.readFrom(reader),
         ResultLoss.readList(reader));
   }

@@ -53,6 +53,7 @@ final class AddedSinkPlanner {
     long restartingCount =
         job.listPlacements().stream()
             .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
+            .filter(owner -> !job.getTopology().parallelism().awaitsSplit(owner.task()))
             .filter(owner -> dependencies.getAvailability(owner) == Availability.PENDING)
             .filter(canPassBarrier)
             .count();

@@ -93,6 +93,14 @@ public final class Commands {
   }
 
   /**
+   * Completes once the start of the rescale is stored. The job's {@code parallelism} has its
+   * progress.
+   */
+  public void rescaleJob(JobTopology job, int aggregateCount, Callback<JobTopology> callback) {
+    addOperation(new RescaleOperation(job, aggregateCount), callback);
+  }
+
+  /**
    * Stops a job. Completes once its tasks are fenced and, if asked for, its objects deleted. The
    * result tells whether its state covers all that it has published.
    */

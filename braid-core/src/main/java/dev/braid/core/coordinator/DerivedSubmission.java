@@ -185,7 +185,9 @@ public record DerivedSubmission(
 
   private JobTopology deriveTopology(
       JobTopology stored, List<JobOrigin.Finding> findings, int id, String uniqueName) {
-    JobTopology job = adoptPlan(stored, plan, results).withPartitionsOf(input.createLayout());
+    JobTopology job =
+        adoptPlan(stored.deriveSelfContainedJob(), plan, results)
+            .withPartitionsOf(input.createLayout());
     return new JobTopology(
         id,
         name,

@@ -53,7 +53,11 @@ final class JobStop {
       long requestId,
       boolean canPlaceTasks) {
     this.job = job;
-    this.tasks = job.listPlacements();
+    // A child that awaits its split has no state.
+    this.tasks =
+        job.listPlacements().stream()
+            .filter(task -> !job.getTopology().parallelism().awaitsSplit(task.task()))
+            .toList();
     this.reports = reports;
     this.requestId = requestId;
     this.canPlaceTasks = canPlaceTasks;

@@ -40,6 +40,7 @@ final class Planner {
   private final FailoverWarmUp warmUp;
   private final JobCleaner cleaner;
   private final StartPlanner starts;
+  private final RescalePlanner rescales;
   private final WriteScheduler scheduler;
 
   Planner(
@@ -72,6 +73,7 @@ final class Planner {
     warmUp = new FailoverWarmUp(clock, settings);
     cleaner = new JobCleaner(store, clock, onProgress);
     starts = new StartPlanner(store, clock);
+    rescales = new RescalePlanner(clock, store, detector, reports, shutdown::isExiting);
     scheduler = new WriteScheduler(clock, settings);
   }
 
@@ -167,6 +169,7 @@ final class Planner {
     ruleSwitches.editDraft(draft, state);
     checkpointRecords.editDraft(draft, state);
     starts.editDraft(draft, rank == 0);
+    rescales.editDraft(draft, state, rank == 0);
     if (rank == 0) {
       // Moves are not urgent, and a single planner cannot disagree with another.
       moves.editDraft(

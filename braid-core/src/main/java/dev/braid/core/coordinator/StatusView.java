@@ -156,7 +156,11 @@ final class StatusView {
     for (TaskId task : job.getTopology().listTasks()) {
       TaskPlacement placement = job.getPlacement(task);
       TaskReport report = reports.findReport(placement);
-      tasks.add(describeTask(placement, report, nodes, liveSessionIds));
+      // A child that awaits its split has no keys, so only its failure concerns the job's state.
+      if (!job.getTopology().parallelism().awaitsSplit(task)
+          || (report != null && report.needsRepair())) {
+        tasks.add(describeTask(placement, report, nodes, liveSessionIds));
+      }
       if (report != null && report.needsRepair()) {
         failures.add(report);
       }

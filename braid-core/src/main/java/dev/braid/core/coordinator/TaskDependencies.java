@@ -60,8 +60,15 @@ final class TaskDependencies {
 
   /** Returns whether the task publishes, and its next epoch would wait for no other task. */
   boolean canRestart(TaskPlacement task) {
-    return getAvailability(task) == Availability.AVAILABLE
-        && findWorstDependency(task) == Availability.AVAILABLE;
+    return awaitsSplit(task)
+        || (getAvailability(task) == Availability.AVAILABLE
+            && findWorstDependency(task) == Availability.AVAILABLE);
+  }
+
+  /** Such a task only preloads its parent, so its restart delays no key (R16). */
+  private boolean awaitsSplit(TaskPlacement task) {
+    JobState job = Objects.requireNonNull(state.findJob(task.jobId()));
+    return task.isAssigned() && job.getTopology().parallelism().awaitsSplit(task.task());
   }
 
   /**

@@ -72,6 +72,9 @@ final class UpdateOperation implements Operation<JobTopology> {
     if (!job.isReadingInput()) {
       throw createCancellationError();
     }
+    if (!change.isEmpty()) {
+      RescaleOperation.checkNoRescale(moved, "gain views or sinks");
+    }
     JobOrigin origin = moved.origin();
     if (moved.awaitsStart() && origin != null && origin.kind() != JobOrigin.Kind.JOB) {
       // The client builds the bases for the job as it was submitted.

@@ -367,7 +367,7 @@ public final class RowSender {
   /**
    * Only an edge to an owner closes. Its next snapshot finds the discarded rows by their stamps.
    */
-  private void closeEdge(int edge) {
+  public void closeEdge(int edge) {
     subscribers.endSubscription(edge);
     rows.discardRows(edge);
     table.handleClose(edge);

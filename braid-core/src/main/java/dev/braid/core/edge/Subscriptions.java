@@ -7,6 +7,7 @@ import dev.braid.core.channel.Subscription;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,7 +58,12 @@ final class Subscriptions {
 
   Subscriptions(TaskContext context, MessageType statusType, Receiver receiver) {
     this.context = context;
-    this.header = context.createHeader(statusType);
+    this.header =
+        new MessageHeader(
+            statusType,
+            context.getTopology().id(),
+            context.getId(),
+            Shard.encodeModulus(context.getTopology().parallelism(), context.getId()));
     this.receiver = receiver;
   }
 

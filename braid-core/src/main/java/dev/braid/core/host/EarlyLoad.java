@@ -43,7 +43,7 @@ final class EarlyLoad {
             .createExecutor(
                 new TaskAssignment(assignment.jobId(), assignment.task(), epoch, false, false));
     loaded =
-        topology.awaitsStart()
+        topology.awaitsStart() || topology.parallelism().awaitsSplit(assignment.task())
             ? null
             : new LoadedTask(
                 environment,

@@ -11,9 +11,11 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.metadata.BackupMetadata;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.sink.SinkTask;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.CheckpointBudget;
@@ -21,6 +23,7 @@ import dev.braid.core.task.ReusedEpochException;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.BackupSpecification;
+import dev.braid.state.ParentStore;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskBackup;
 import dev.braid.state.TaskStore;
@@ -28,6 +31,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +93,14 @@ final class LoadedTask {
 
   long getStateBytes() {
     return store == null ? 0 : store.getStateBytes();
+  }
+
+  long getInheritedBytes() {
+    return store == null ? 0 : store.getInheritedBytes();
+  }
+
+  boolean isIndependent() {
+    return store != null && store.isIndependent();
   }
 
   long getUncachedBytes() {
@@ -303,7 +315,7 @@ final class LoadedTask {
     long resetCount = id.kind() == TaskKind.PARTIAL ? topology.repairs().countResets(id) : 0;
     return topology.uniqueName()
         + "/"
-        + topology.getTaskName(id)
+        + topology.getStateName(id)
         + (resetCount == 0 ? "" : "/reset-" + resetCount);
   }
 
@@ -320,7 +332,7 @@ final class LoadedTask {
     return new StoreSpecification(
         topology.getStoragePrefix(id),
         getStateName(topology, id),
-        hasOnlyNamedCheckpoints(topology, id),
+        topology.inheritsState(id) || hasOnlyNamedCheckpoints(topology, id),
         epoch,
         id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
         residentRowCount * layout.view().getWidth(),
@@ -333,6 +345,19 @@ final class LoadedTask {
                 ? 0
                 : CheckpointBudget.computeMaintenanceSpreadNanos(topology),
             fallback,
-            metadata -> BackupMetadata.summarizeMetadata(metadata, topology, id)));
+            metadata -> BackupMetadata.summarizeMetadata(metadata, topology, id)),
+        topology.inheritsState(id) ? specifyParent(topology, id) : null);
+  }
+
+  private static ParentStore specifyParent(JobTopology topology, TaskId child) {
+    Rescale rescale = Objects.requireNonNull(topology.parallelism().rescale());
+    JobTopology parentJob = topology.deriveParentJob();
+    TaskId parent = rescale.getParent(child);
+    return new ParentStore(
+        parentJob.getStoragePrefix(parent),
+        parentJob.getBackupPrefix(parent),
+        getStateName(parentJob, parent),
+        rescale.getFirstChildEpoch(child),
+        Shard.ofOwner(topology.parallelism(), child));
   }
 }

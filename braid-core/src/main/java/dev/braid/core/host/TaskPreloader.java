@@ -39,6 +39,7 @@ final class TaskPreloader {
 
   private final HostEnvironment environment;
   private final JobTopology topology;
+  private final Runnable onReady;
   private @Nullable StatePreloader state;
   private @Nullable InputPartition input;
   private @Nullable ResultWriter writer;
@@ -52,6 +53,20 @@ final class TaskPreloader {
   private long deadlineNanos;
 
   TaskPreloader(HostEnvironment environment, JobTopology topology, PreloadAssignment assignment) {
+    this(
+        environment,
+        topology,
+        assignment,
+        () -> environment.listener().handlePreload(assignment.jobId(), assignment.task()));
+  }
+
+  /** {@code onReady} runs after each refresh from which the task could start at once. */
+  TaskPreloader(
+      HostEnvironment environment,
+      JobTopology topology,
+      PreloadAssignment assignment,
+      Runnable onReady) {
+    this.onReady = onReady;
     this.environment = environment;
     this.topology = topology;
     this.assignment = assignment;
@@ -80,7 +95,11 @@ final class TaskPreloader {
 
   /** Returns whether the job's definition, which has its sinks and Kafka addresses, has changed. */
   boolean isOutdated(JobTopology current) {
-    return !topology.equals(current);
+    // The split of another task changes nothing here.
+    return !topology.withParallelism(current.parallelism()).equals(current)
+        || !topology
+            .getStoragePrefix(assignment.task())
+            .equals(current.getStoragePrefix(assignment.task()));
   }
 
   void handleAssignment(PreloadAssignment newAssignment) {
@@ -89,6 +108,10 @@ final class TaskPreloader {
       nextRefreshNanos = 0;
       requestStep();
     }
+  }
+
+  boolean isDue(long nowNanos) {
+    return nowNanos >= deadlineNanos;
   }
 
   /** Returns the time of the next call. */
@@ -184,7 +207,7 @@ final class TaskPreloader {
     if (++refreshCount < READY_REFRESH_COUNT) {
       scheduleRefresh(0);
     } else {
-      environment.listener().handlePreload(assignment.jobId(), assignment.task());
+      onReady.run();
       scheduleRefresh(drawRefreshIntervalNanos());
     }
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  * @param knownSinkCount the number of sinks in the task's copy of the job
  * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
+ * @param isIndependentChild whether the task is a child that needs none of its parent's objects
+ *     (R16)
  * @param checkpoints what the cluster state is to record of the task's checkpoints
  * @param resultLosses the losses that an owner has found, and the operator has yet to accept
  */
@@ -28,6 +30,7 @@ public record TaskReport(
     StopProgress stopProgress,
     int knownSinkCount,
     boolean needsHandover,
+    boolean isIndependentChild,
     CheckpointRecord checkpoints,
     List<ResultLoss> resultLosses) {
   public TaskReport(
@@ -47,6 +50,7 @@ public record TaskReport(
         Diagnosis.EXTERNAL,
         StopProgress.NONE,
         0,
+        false,
         false,
         CheckpointRecord.NONE,
         List.of());

@@ -5,18 +5,25 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.ResultLoss;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.routing.KeyRouter;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.ReusedEpochException;
@@ -55,6 +62,12 @@ final class TaskRunner {
    */
   private final @Nullable BaseCopyRunner baseCopy;
 
+  /** Null unless the epoch only preloads its parent (R16). The split begins the next epoch. */
+  private final @Nullable TaskPreloader parentPreload;
+
+  /** That of the epoch's start, whose number of owners a source or partial task keeps. */
+  private final Parallelism parallelism;
+
   private final BackupRequests backupRequests = new BackupRequests();
   private TaskAssignment assignment;
   private JobPlacement placement;
@@ -64,6 +77,7 @@ final class TaskRunner {
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
   private boolean hasBeenRunning;
+  private boolean hasReportedIndependence;
   private CheckpointRecord reportedCheckpoints = CheckpointRecord.NONE;
   private long restoredBytes;
   private @Nullable String endCause;
@@ -104,7 +118,11 @@ final class TaskRunner {
             : null;
     this.assignment = assignment;
     this.placement = placement;
-
+    this.parallelism =
+        TaskContext.selectEpochTopology(
+                placement.getTopology(), assignment.task(), assignment.epoch())
+            .parallelism();
+    this.parentPreload = parallelism.awaitsSplit(assignment.task()) ? createParentPreload() : null;
     sendReport();
   }
 
@@ -135,7 +153,7 @@ final class TaskRunner {
 
   /** Returns whether the epoch has neither been running nor ended. */
   boolean isRecovering() {
-    return !hasBeenRunning && !hasEnded();
+    return !hasBeenRunning && !hasEnded() && parentPreload == null;
   }
 
   boolean isSource() {
@@ -160,6 +178,12 @@ final class TaskRunner {
     }
     if (hasOtherOutput(newPlacement.getTopology())) {
       restart(0, "its commit_interval_ms or its view's columns have changed");
+    }
+    if (parentPreload != null && parentPreload.isOutdated(newPlacement.getTopology())) {
+      restart(0, "the job or its parent's storage prefix has changed");
+    }
+    if (!hasEnded() && hasOtherSenders(newPlacement.getTopology())) {
+      restart(0, "one of its aggregate tasks was split");
     }
     if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
@@ -191,7 +215,7 @@ final class TaskRunner {
   }
 
   void handleMessage(Message message) {
-    if (baseCopy != null) {
+    if (baseCopy != null || parentPreload != null || isFromUnknownChild(message.header())) {
       return;
     }
     if (loaded == null && state == TaskState.RESTORING) {
@@ -231,6 +255,9 @@ final class TaskRunner {
     if ((hasEnded() && !isHalted()) || !hasLease) {
       return Clock.NEVER;
     }
+    if (parentPreload != null) {
+      return parentPreload.step(nowNanos);
+    }
     if (nowNanos >= deadlineNanos) {
       deadlineNanos = Clock.NEVER;
       runGuarded(() -> stepTask(nowNanos));
@@ -239,6 +266,9 @@ final class TaskRunner {
   }
 
   boolean isDue(long nowNanos) {
+    if (parentPreload != null) {
+      return parentPreload.isDue(nowNanos);
+    }
     return nowNanos >= deadlineNanos || replays.isDue(nowNanos);
   }
 
@@ -272,6 +302,9 @@ final class TaskRunner {
       statistics.values().put(TaskMetric.RESTORE_PENDING_BYTES, current.getPendingBytes());
       statistics.values().put(TaskMetric.UNCACHED_BYTES, current.getUncachedBytes());
       statistics.values().put(TaskMetric.STATE_BYTES, current.getStateBytes());
+      if (placement.getTopology().inheritsState(assignment.task())) {
+        statistics.values().put(TaskMetric.INHERITED_BYTES, current.getInheritedBytes());
+      }
       current
           .findBackup()
           .ifPresent(
@@ -289,6 +322,28 @@ final class TaskRunner {
     }
     replays.collectStatistics(statistics);
     return statistics;
+  }
+
+  /** The child subscribes again once this task has restarted with the new number of owners. */
+  private boolean isFromUnknownChild(MessageHeader header) {
+    return (header.type() == MessageType.DELTA_STATUS || header.type() == MessageType.ROW_STATUS)
+        && Shard.countCoveredReceivers(parallelism, header) == 0;
+  }
+
+  /** {@link TaskState#CATCHING_UP} tells the coordinators that the child is ready for the split. */
+  private TaskPreloader createParentPreload() {
+    return new TaskPreloader(
+        environment,
+        placement.getTopology(),
+        new PreloadAssignment(
+            assignment.jobId(),
+            parallelism.findCurrentOwner(assignment.task()),
+            /* isStandby= */ false),
+        () -> {
+          if (state == TaskState.RESTORING) {
+            setState(TaskState.CATCHING_UP);
+          }
+        });
   }
 
   private void stepCopy(BaseCopyRunner copy, long nowNanos) {
@@ -341,8 +396,10 @@ final class TaskRunner {
     updateStopActivity(current, task, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     CheckpointRecord checkpoints = task.describeCheckpoints();
-    if (!checkpoints.equals(reportedCheckpoints)) {
+    boolean isIndependent = state != TaskState.RESTORING && isChild() && current.isIndependent();
+    if (!checkpoints.equals(reportedCheckpoints) || isIndependent != hasReportedIndependence) {
       reportedCheckpoints = checkpoints;
+      hasReportedIndependence = isIndependent;
       sendReport();
     }
     if (state != TaskState.RESTORING && task.isPublishing()) {
@@ -550,6 +607,16 @@ final class TaskRunner {
     return state.isPublishing() && loaded != null && loaded.isOutdated();
   }
 
+  /**
+   * Returns whether a split of the rescale that was in progress at the epoch's start made the task.
+   */
+  private boolean isChild() {
+    Rescale rescale = parallelism.rescale();
+    return rescale != null
+        && assignment.task().kind() == TaskKind.AGGREGATE
+        && rescale.isSplit(assignment.task());
+  }
+
   private boolean hasEnded() {
     return state == TaskState.HELD || state == TaskState.STOPPED || state == TaskState.FAILED;
   }
@@ -558,6 +625,9 @@ final class TaskRunner {
     replays.prepareSourceEnd(finalState, diagnosis);
     if (baseCopy != null) {
       baseCopy.close();
+    }
+    if (parentPreload != null) {
+      parentPreload.close();
     }
     discardLoadedTask();
     endCause = cause;
@@ -603,6 +673,7 @@ final class TaskRunner {
                 stopProgress,
                 placement.getTopology().results().size(),
                 needsHandover(),
+                hasReportedIndependence,
                 reportedCheckpoints,
                 resultLosses));
   }
@@ -638,6 +709,19 @@ final class TaskRunner {
             != job.plan().sinks().get(assignment.task().stage()).commitIntervalMillis()
         || plan.views().get(sink.view()).outputColumns().size()
             != job.plan().views().get(sink.view()).outputColumns().size();
+  }
+
+  /** Returns whether this is a sink task that other owners feed in {@code job} (R16). */
+  private boolean hasOtherSenders(JobTopology job) {
+    TaskId task = assignment.task();
+    if (task.kind() != TaskKind.SINK
+        || job.parallelism().equals(placement.getTopology().parallelism())) {
+      return false;
+    }
+    int view = job.plan().sinks().get(task.stage()).view();
+    return !new KeyRouter(job)
+        .listSinkSenders(view, task)
+        .equals(new KeyRouter(placement.getTopology()).listSinkSenders(view, task));
   }
 
   private int countRebuilds(JobPlacement job) {

@@ -314,6 +314,55 @@ public record JobTopology(
         plan.withRankings(submitted.rankings()), input.startOffsets(), results, addedGroups);
   }
 
+  public JobTopology withParallelism(Parallelism newParallelism) {
+    return new JobTopology(
+        id,
+        name,
+        uniqueName,
+        plan,
+        newParallelism,
+        hotKeyPolicy,
+        input,
+        results,
+        addedGroups,
+        repairs,
+        ruleSwitches,
+        origin,
+        file);
+  }
+
+  /** Returns the job as it was before its current rescale, which locates the parents' objects. */
+  public JobTopology deriveParentJob() {
+    Rescale rescale = Objects.requireNonNull(parallelism.rescale());
+    return withParallelism(parallelism.withRescale(rescale.parentCount(), null))
+        .withRepairs(input.topicId(), results, rescale.selectParentRepairs(repairs));
+  }
+
+  /** Returns the job without its current rescale, such that no task needs another one's objects. */
+  public JobTopology deriveSelfContainedJob() {
+    Rescale rescale = parallelism.rescale();
+    if (rescale == null) {
+      return this;
+    }
+    return rescale.areChildrenIndependent()
+        ? withParallelism(parallelism.withRescale(parallelism.aggregateCount(), null))
+        : deriveParentJob();
+  }
+
+  /**
+   * Returns whether {@code task} is a child that may need its parent's objects. A rebuilt one
+   * starts empty.
+   */
+  public boolean inheritsState(TaskId task) {
+    Rescale rescale = parallelism.rescale();
+    return rescale != null
+        && !rescale.areChildrenIndependent()
+        && task.kind() == TaskKind.AGGREGATE
+        && rescale.isSplit(task)
+        && repairs.countRebuilds(task)
+            == rescale.parentRebuildCounts().getOrDefault(task.pack(), 0);
+  }
+
   public JobTopology withRuleSwitches(RuleSwitches newSwitches) {
     return new JobTopology(
         id,
@@ -452,8 +501,16 @@ public record JobTopology(
         && plan.views().get(task.stage()).findExpiringWindow().isPresent();
   }
 
+  /** Returns the name of the task's state, which tells a child from the parent with the same id. */
+  public String getStateName(TaskId task) {
+    int modulus = parallelism.getModulus(task);
+    return task.kind() == TaskKind.AGGREGATE && modulus != parallelism.countOriginalOwners()
+        ? getTaskName(task) + "-of-" + modulus
+        : getTaskName(task);
+  }
+
   private String formatTaskPath(TaskId task) {
-    String taskName = getTaskName(task);
+    String taskName = getStateName(task);
     byte[] nameBytes = taskName.getBytes(StandardCharsets.UTF_8);
     long hash = KeyHash.hashKey(nameBytes, 0, nameBytes.length);
     int rebuildCount = repairs.countRebuilds(task);

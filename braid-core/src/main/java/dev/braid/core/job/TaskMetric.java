@@ -59,7 +59,9 @@ public enum TaskMetric {
   RESTORE_PENDING_BYTES(false, "Bytes of the restored checkpoint that are not downloaded yet."),
   UNCACHED_BYTES(false, "Bytes of the current runs that the disk cache has lost or refused."),
   RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch."),
-  POSITION_TIME_MILLIS(false, "Wall time at which the source's position was measured.");
+  POSITION_TIME_MILLIS(false, "Wall time at which the source's position was measured."),
+  INHERITED_BYTES(
+      false, "Size of the parent's runs that the task has yet to rewrite after a rescale.");
 
   private final boolean isCounter;
   private final String description;

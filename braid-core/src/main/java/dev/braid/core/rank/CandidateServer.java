@@ -7,15 +7,18 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.Endpoint;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.plan.RankingPlan;
 import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +117,12 @@ public final class CandidateServer {
   }
 
   public void handleQuery(Message message) {
+    Parallelism parallelism = context.getTopology().parallelism();
+    if (!Arrays.equals(
+        message.header().fields(), Shard.encodeModulus(parallelism, context.getId()))) {
+      // The ranker expects other keys, because one of the two does not know of a split (R16).
+      return;
+    }
     RankQuery query = RankQuery.readFrom(message.payload());
     PendingQuery known = queries.get(query.queryId());
     if (indexes.containsKey(query.ranking())

@@ -88,15 +88,20 @@ public final class Ranker {
     if (polls.isEmpty()) {
       return deadline;
     }
-    for (Iterator<RankingPoll> iterator = polls.values().iterator(); iterator.hasNext(); ) {
-      RankingPoll poll = iterator.next();
+    for (Iterator<Map.Entry<PollKey, RankingPoll>> iterator = polls.entrySet().iterator();
+        iterator.hasNext(); ) {
+      Map.Entry<PollKey, RankingPoll> entry = iterator.next();
+      RankingPoll poll = entry.getValue();
       JobPlacement job = jobs.apply(poll.getJobId());
       if (job == null
           || nowNanos - poll.getLastReadNanos() >= IDLE_TIMEOUT_NANOS
           || !poll.matchesJob(job.getTopology())) {
         iterator.remove();
       } else {
-        deadline = Math.min(deadline, poll.step(job, nowNanos));
+        if (!poll.matchesOwners(job.getTopology())) {
+          entry.setValue(poll.createSuccessor(job.getTopology(), random.nextLong(), nowNanos));
+        }
+        deadline = Math.min(deadline, entry.getValue().step(job, nowNanos));
       }
     }
     return deadline;

@@ -7,10 +7,13 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.Shard;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +39,14 @@ final class RankingPoll {
   private final Outbox outbox;
   private final RankQuery subject;
   private final int view;
-  private final MessageHeader queryHeader;
+  private final int jobId;
+  private final Parallelism parallelism;
   private final RankingMerger merger;
   private final BitSet answeredOwners = new BitSet();
+
+  /** The owners that have no keys yet (R16). */
+  private final BitSet waitingChildren = new BitSet(0);
+
   private final Map<Long, WaitingRead> waitingReads = new LinkedHashMap<>();
 
   private @Nullable KeyRanking result;
@@ -52,11 +60,38 @@ final class RankingPoll {
     this.outbox = outbox;
     this.subject = subject;
     view = job.plan().findViewIndex(subject.ranking().view());
-    queryHeader =
-        new MessageHeader(
-            MessageType.CANDIDATE_QUERY, job.id(), new TaskId(TaskKind.AGGREGATE, view, 0));
+    jobId = job.id();
+    parallelism = job.parallelism();
     merger = new RankingMerger(subject.ranking().limit(), job.parallelism().aggregateCount());
     nextSendNanos = nowNanos;
+    for (int ownerIndex = 0; ownerIndex < merger.getOwnerCount(); ownerIndex++) {
+      if (parallelism.awaitsSplit(new TaskId(TaskKind.AGGREGATE, view, ownerIndex))) {
+        merger.recordReport(ownerIndex, KeyRanking.ofKeys(List.of(), false, Long.MAX_VALUE));
+        waitingChildren.set(ownerIndex);
+      }
+    }
+    answeredOwners.or(waitingChildren);
+  }
+
+  /**
+   * Returns a poll of the owners that {@code job} has after a step of a rescale. It answers with
+   * the last result until all of them have reported, since a parent's report covers no child alone.
+   */
+  RankingPoll createSuccessor(JobTopology job, long pollId, long nowNanos) {
+    RankingPoll successor =
+        new RankingPoll(
+            outbox,
+            job,
+            new RankQuery(pollId, subject.ranking(), subject.windowStartMillis(), 0),
+            nowNanos);
+    successor.result = result;
+    successor.lastReadNanos = lastReadNanos;
+    successor.waitingReads.putAll(waitingReads);
+    return successor;
+  }
+
+  boolean matchesOwners(JobTopology job) {
+    return job.parallelism().equals(parallelism);
   }
 
   long getId() {
@@ -64,7 +99,7 @@ final class RankingPoll {
   }
 
   int getJobId() {
-    return queryHeader.jobId();
+    return jobId;
   }
 
   long getLastReadNanos() {
@@ -72,8 +107,7 @@ final class RankingPoll {
   }
 
   boolean matchesJob(JobTopology job) {
-    return job.parallelism().aggregateCount() == merger.getOwnerCount()
-        && job.plan().findViewIndex(subject.ranking().view()) == view
+    return job.plan().findViewIndex(subject.ranking().view()) == view
         && job.plan().rankings().contains(subject.ranking());
   }
 
@@ -97,6 +131,7 @@ final class RankingPoll {
     answeredOwners.set(ownerIndex);
     if (answeredOwners.nextClearBit(0) == merger.getOwnerCount()) {
       answeredOwners.clear();
+      answeredOwners.or(waitingChildren);
       if (!tryMergeReports() && result == null) {
         // The next round asks for more keys, and readers are waiting for it.
         nextSendNanos = Math.min(nextSendNanos, nowNanos);
@@ -127,14 +162,20 @@ final class RankingPoll {
   private void sendQuery(JobPlacement job, int ownerIndex) {
     TaskId owner = new TaskId(TaskKind.AGGREGATE, view, ownerIndex);
     Endpoint endpoint = job.getEndpoint(owner);
-    if (endpoint != null) {
+    if (endpoint != null && !waitingChildren.get(ownerIndex)) {
       RankQuery query =
           new RankQuery(
               getId(),
               subject.ranking(),
               subject.windowStartMillis(),
               merger.getKeyCount(ownerIndex));
-      outbox.addMessage(endpoint, queryHeader, owner, query);
+      MessageHeader header =
+          new MessageHeader(
+              MessageType.CANDIDATE_QUERY,
+              jobId,
+              new TaskId(TaskKind.AGGREGATE, view, 0),
+              Shard.encodeModulus(parallelism, owner));
+      outbox.addMessage(endpoint, header, owner, query);
     }
   }
 

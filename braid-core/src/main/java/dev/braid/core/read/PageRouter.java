@@ -7,6 +7,8 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.Shard;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -26,15 +28,18 @@ public final class PageRouter {
   private static final class PendingPage {
     final PageRequest request;
     final Consumer<Optional<PageResult>> onResult;
-    final PendingQueries query;
     final long endNanos;
+    TaskId target;
+    PendingQueries query;
     long retryNanos = Long.MIN_VALUE;
 
     PendingPage(
         PageRequest request,
         Consumer<Optional<PageResult>> onResult,
+        TaskId target,
         PendingQueries query,
         long nowNanos) {
+      this.target = target;
       this.query = query;
       this.request = request;
       this.onResult = onResult;
@@ -68,16 +73,31 @@ public final class PageRouter {
 
   public void startRead(PageRequest request, Consumer<Optional<PageResult>> onResult) {
     long readId = random.nextLong();
+    TaskId target = findTarget(request);
+    reads.put(
+        readId,
+        new PendingPage(
+            request, onResult, target, createQuery(readId, request, target), clock.getNanos()));
+  }
+
+  private PendingQueries createQuery(long readId, PageRequest request, TaskId target) {
+    int ownerCount = request.parallelism().aggregateCount();
+    Shard shard =
+        ownerCount == request.parallelism().countOriginalOwners()
+            ? null
+            : new Shard(request.owner().index(), ownerCount);
     PendingQueries query =
         new PendingQueries(
             outbox,
             abandonedQueries,
             selectRelays(request),
-            new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), request.owner()),
+            new MessageHeader(MessageType.PAGE_QUERY, request.jobId(), target),
             readId);
     query.addQuery(
-        0, new PageQuery(readId, request.fromHash(), request.maxRowCount(), request.selection()));
-    reads.put(readId, new PendingPage(request, onResult, query, clock.getNanos()));
+        0,
+        new PageQuery(
+            readId, request.fromHash(), request.maxRowCount(), request.selection(), shard));
+    return query;
   }
 
   public void handleReply(Message message) {
@@ -115,7 +135,13 @@ public final class PageRouter {
       }
       if (nowNanos >= read.retryNanos) {
         read.retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        read.query.sendQueriesOrProbe(findOwnerEndpoint(read.request), nowNanos);
+        TaskId target = findTarget(read.request);
+        if (!target.equals(read.target)) {
+          read.target = target;
+          read.query = createQuery(readId, read.request, target);
+        }
+        JobPlacement job = jobs.apply(read.request.jobId());
+        read.query.sendQueriesOrProbe(job == null ? null : job.getEndpoint(target), nowNanos);
       }
       deadline = Math.min(deadline, Math.min(read.retryNanos, read.endNanos));
     }
@@ -128,9 +154,11 @@ public final class PageRouter {
     }
   }
 
-  private @Nullable Endpoint findOwnerEndpoint(PageRequest request) {
+  private TaskId findTarget(PageRequest request) {
     JobPlacement job = jobs.apply(request.jobId());
-    return job == null ? null : job.getEndpoint(request.owner());
+    return job == null
+        ? request.owner()
+        : job.getTopology().parallelism().findCurrentOwner(request.owner());
   }
 
   /**

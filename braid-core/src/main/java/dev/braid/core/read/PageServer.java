@@ -6,6 +6,7 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.routing.Shard;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
 import java.util.LinkedHashMap;
@@ -56,9 +57,19 @@ public final class PageServer {
   private final MessageHeader replyHeader;
   private final Supplier<ViewPlan> view;
   private final Rows rows;
+  private final Shard ownShard;
+  private final int originalOwnerCount;
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
 
-  public PageServer(Outbox outbox, MessageHeader replyHeader, Supplier<ViewPlan> view, Rows rows) {
+  public PageServer(
+      Outbox outbox,
+      MessageHeader replyHeader,
+      Supplier<ViewPlan> view,
+      Rows rows,
+      Shard ownShard,
+      int originalOwnerCount) {
+    this.ownShard = ownShard;
+    this.originalOwnerCount = originalOwnerCount;
     this.view = view;
     this.outbox = outbox;
     this.replyHeader = replyHeader;
@@ -67,6 +78,10 @@ public final class PageServer {
 
   public void handleQuery(Message message, long nowNanos) {
     PageQuery query = PageQuery.readFrom(message.payload());
+    if (!ownShard.containsShard(getShard(query))) {
+      // The asking side expects the keys that this task had before it was split (R16).
+      return;
+    }
     RowOrder order = query.selection() == null ? null : query.selection().order();
     if (order != null && !RowOrder.listColumns(view.get()).contains(order.column())) {
       // The asking side has learned of an appended column first.
@@ -104,12 +119,31 @@ public final class PageServer {
             replyHeader.sender(),
             new PageReply(
                 query.getKey(),
-                completePage(query.getValue().query(), page, completeThroughMillis)));
+                completePage(
+                    query.getValue().query(),
+                    selectRows(query.getValue().query(), page),
+                    completeThroughMillis)));
         queries.remove(query.getKey());
         return nowNanos;
       }
     }
     return nowNanos + POLL_INTERVAL_NANOS;
+  }
+
+  private Shard getShard(PageQuery query) {
+    return query.shard() != null ? query.shard() : new Shard(ownShard.index(), originalOwnerCount);
+  }
+
+  /** A parent answers for each of its children separately. */
+  private RowPage selectRows(PageQuery query, RowPage page) {
+    Shard shard = getShard(query);
+    return shard.equals(ownShard)
+        ? page
+        : new RowPage(
+            page.rows().stream()
+                .filter(row -> shard.containsKey(row.key(), 0, row.key().length))
+                .toList(),
+            page.endHash());
   }
 
   private PageRead startRead(PageQuery query) {

@@ -69,7 +69,14 @@ public final class PrefixRanking {
       Consumer<Optional<PageResult>> onResult) {
     pageReader.accept(
         new PageRequest(
-            job.id(), owner, fromHash, rowCount, endNanos - clock.getNanos(), isEvicted, selection),
+            job.id(),
+            job.parallelism(),
+            owner,
+            fromHash,
+            rowCount,
+            endNanos - clock.getNanos(),
+            isEvicted,
+            selection),
         page -> {
           if (pendingOwnerCount == 0) {
             return;

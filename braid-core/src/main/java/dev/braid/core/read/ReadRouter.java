@@ -258,7 +258,11 @@ public final class ReadRouter {
         byte[] key = request.keys().get(index);
         TaskId owner =
             request.hasWindowSubsets()
-                ? new TaskId(TaskKind.AGGREGATE, request.view(), WindowSubsets.readOwnerIndex(key))
+                ? job.getTopology()
+                    .parallelism()
+                    .findCurrentOwner(
+                        new TaskId(
+                            TaskKind.AGGREGATE, request.view(), WindowSubsets.readOwnerIndex(key)))
                 : router.getOwner(request.view(), key);
         if (!read.getQueriesByOwner().containsKey(owner)) {
           indexesByOwner.computeIfAbsent(owner, unused -> new IntArrayList()).add(index);

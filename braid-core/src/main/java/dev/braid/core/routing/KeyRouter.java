@@ -28,11 +28,18 @@ public final class KeyRouter {
   }
 
   public TaskId getOwner(int view, byte[] key) {
-    return new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(key, 0, key.length));
+    return parallelism.findCurrentOwner(
+        new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(key, 0, key.length)));
   }
 
+  /** During a rescale, returns the index of the child, even if its parent still has the key. */
   public int getOwnerIndex(byte[] key, int offset, int length) {
     return computeRoutingHash(key, offset, length) % parallelism.aggregateCount();
+  }
+
+  /** Returns the index of the owner's ancestor among the job's original aggregate tasks. */
+  public int getOriginalIndex(int ownerIndex) {
+    return ownerIndex % parallelism.countOriginalOwners();
   }
 
   /** Returns the distinct owners of the keys that start with a {@link DistributedKey}'s prefix. */
@@ -72,7 +79,7 @@ public final class KeyRouter {
    */
   public TaskId getCandidate(TaskId owner, int candidate) {
     int partialCount = parallelism.partialCount();
-    long hash = HashCommon.murmurHash3(owner.index() + 1L);
+    long hash = HashCommon.murmurHash3(getOriginalIndex(owner.index()) + 1L);
     int start = (int) (hash >>> 33) % partialCount;
     int step = 1 + ((int) hash >>> 1) % partialCount;
     while (computeGcd(step, partialCount) != 1) {
@@ -115,7 +122,8 @@ public final class KeyRouter {
 
   /** Returns the aggregate tasks of {@code view} that can send a row to {@code sinkTask}. */
   public List<TaskId> listSinkSenders(int view, TaskId sinkTask) {
-    return listAggregates(view, owner -> isConnected(owner, sinkTask));
+    return listAggregates(
+        view, owner -> !parallelism.awaitsSplit(owner) && isConnected(owner, sinkTask));
   }
 
   /** Returns the modulus by which congruent owners feed the same partitions of {@code sink}. */
@@ -125,7 +133,7 @@ public final class KeyRouter {
 
   private boolean isConnected(TaskId owner, TaskId sinkTask) {
     int partitionCount = countResultPartitions(sinkTask.stage());
-    int modulus = countOwnerGroups(sinkTask.stage());
+    int modulus = computeGcd(parallelism.getModulus(owner), partitionCount);
     int taskCount = results.get(sinkTask.stage()).taskCount();
     for (int partition = sinkTask.index(); partition < partitionCount; partition += taskCount) {
       if (partition % modulus == owner.index() % modulus) {

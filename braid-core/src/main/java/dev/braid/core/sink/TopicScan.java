@@ -64,6 +64,7 @@ final class TopicScan {
 
   private final TaskContext context;
   private final KeyRouter router;
+  private final int viewIndex;
   private final int comparedColumnCount;
   private final KeyCodec keyCodec;
   private final PoolAccount memory;
@@ -97,6 +98,7 @@ final class TopicScan {
     String taskPrefix = context.getTopology().getStoragePrefix(context.getId());
     this.context = context;
     this.router = context.getRouter();
+    this.viewIndex = context.getTopology().plan().sinks().get(context.getId().stage()).view();
     this.comparedColumnCount =
         context.getTopology().results().get(context.getId().stage()).comparedColumnCount();
     this.keyCodec = new KeyCodec(getView(context));
@@ -299,7 +301,7 @@ final class TopicScan {
   private void visitRecord(byte[] key, byte[] value, boolean isOwnRange) {
     files.checkOpen();
     scanStepCount.increment();
-    if (ownerIndexes.get(router.getOwnerIndex(key, 0, key.length))
+    if (ownerIndexes.get(router.getOwner(viewIndex, key).index())
         && (selectedFrames.isEmpty() || versions.findEntry(key, 0, key.length) != null)) {
       versions.addRecord(
           key,

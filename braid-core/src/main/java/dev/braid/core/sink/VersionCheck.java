@@ -295,6 +295,7 @@ final class VersionCheck {
     KeyRouter router = context.getRouter();
     KeyCodec keyCodec = new KeyCodec(TopicScan.getView(context));
     isScanning = true;
+    int view = context.getTopology().plan().sinks().get(context.getId().stage()).view();
     writer.scanRecords(
         fromOffsets,
         toOffsets,
@@ -308,7 +309,7 @@ final class VersionCheck {
           public void visitRecord(byte[] recordKey, byte[] value) {
             scanStepCount.increment();
             byte[] key = keyCodec.restoreHeader(recordKey);
-            var versions = versionsByOwner.get(router.getOwnerIndex(key, 0, key.length));
+            var versions = versionsByOwner.get(router.getOwner(view, key).index());
             if (versions != null) {
               var entry = new VersionQuery.Entry(key.clone(), RowFormatter.parseVersion(value));
               versions.put(ByteBuffer.wrap(entry.key()), entry);

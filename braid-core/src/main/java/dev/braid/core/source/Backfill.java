@@ -301,7 +301,7 @@ final class Backfill {
   private long findMissingOffset(int receiver) {
     long offset = receivers.getCursor(receiver);
     do {
-      DeltaBatch batch = buffer.findBatch(receiver, offset);
+      DeltaBatch batch = receivers.findBatch(buffer, receiver, offset);
       if (batch == null) {
         return offset;
       }

@@ -4,7 +4,6 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
-import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -185,22 +184,42 @@ final class DeltaSender {
     header = null;
     for (int section = 0; section < batch.receivers().length; section++) {
       int receiver = batch.receivers()[section];
-      long cursor = receivers.getCursor(receiver);
-      if (!receivers.isSubscribed(receiver)
-          || receivers.isBehind(receiver)
-          || cursor >= endOffset) {
-        continue;
-      }
-      if (isStarted && cursor <= batch.fromOffset() && receivers.hasCredit(receiver)) {
-        receivers.sendFrame(receiver, getHeader(), endOffset, batch.openSection(section));
-      } else {
-        if (isStarted && cursor < batch.fromOffset()) {
-          receivers.sendFrame(receiver, getHeader(), batch.fromOffset(), NO_DELTAS);
-        }
-        receivers.setBehind(receiver, true);
+      if (!receivers.isParent(receiver) && awaitsBatch(receiver)) {
+        sendDeltas(receiver, batch, batch.openSection(section));
       }
     }
+    if (!receivers.getParents().isEmpty()) {
+      receivers.getParents().forEach((int parent) -> sendParentDeltas(parent, batch));
+    }
     isSendingBatch = false;
+  }
+
+  private boolean awaitsBatch(int receiver) {
+    return receivers.isSubscribed(receiver)
+        && !receivers.isBehind(receiver)
+        && receivers.getCursor(receiver) < endOffset;
+  }
+
+  private void sendParentDeltas(int parent, DeltaBatch batch) {
+    if (awaitsBatch(parent)) {
+      ByteWriter deltas = new ByteWriter(0);
+      receivers.copySections(batch, parent, deltas);
+      if (deltas.size() > 0) {
+        sendDeltas(parent, batch, new ByteReader(deltas.getArray(), 0, deltas.size()));
+      }
+    }
+  }
+
+  private void sendDeltas(int receiver, DeltaBatch batch, ByteReader deltas) {
+    long cursor = receivers.getCursor(receiver);
+    if (isStarted && cursor <= batch.fromOffset() && receivers.hasCredit(receiver)) {
+      receivers.sendFrame(receiver, getHeader(), endOffset, deltas);
+    } else {
+      if (isStarted && cursor < batch.fromOffset()) {
+        receivers.sendFrame(receiver, getHeader(), batch.fromOffset(), NO_DELTAS);
+      }
+      receivers.setBehind(receiver, true);
+    }
   }
 
   long step(long nowNanos) {
@@ -250,14 +269,11 @@ final class DeltaSender {
     int batchCount = 0;
     ByteWriter replayBytes = new ByteWriter(0);
     while (batchCount < maxBatchCount && replayBytes.size() < maxBytes) {
-      DeltaBatch batch = buffer.findBatch(receiver, toOffset);
+      DeltaBatch batch = receivers.findBatch(buffer, receiver, toOffset);
       if (batch == null) {
         break;
       }
-      int section = batch.findSection(receiver);
-      if (section >= 0) {
-        EntryCodec.copyEntries(batch.openSection(section), replayBytes);
-      }
+      receivers.copySections(batch, receiver, replayBytes);
       toOffset = batch.toOffset();
       batchCount++;
     }

@@ -3,7 +3,8 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.HeadStatus;
 import dev.braid.core.channel.DeltaStatus;
-import dev.braid.core.job.TaskId;
+import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,6 +17,7 @@ import java.util.OptionalLong;
 final class InputHalt {
   private final Diagnosis loss;
   private final ReceiverIndex index;
+  private final Parallelism parallelism;
   private final int epoch;
 
   /**
@@ -47,6 +49,7 @@ final class InputHalt {
       TaskContext context, Diagnosis loss, long sentOffset, long earlierHead, boolean isServing) {
     long startOffset = context.getTopology().input().startOffsets().get(context.getId().index());
     this.loss = loss;
+    this.parallelism = context.getTopology().parallelism();
     this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
     this.epoch = context.getEpoch();
     this.sentOffset = Math.max(startOffset, sentOffset);
@@ -67,12 +70,17 @@ final class InputHalt {
     isServing = false;
   }
 
-  void recordStatus(TaskId task, DeltaStatus status) {
+  void recordStatus(MessageHeader header, DeltaStatus status) {
     // On an earlier epoch's subscription, the receiver may still apply that epoch's frames.
     if (status.subscription().senderEpoch() != epoch) {
       return;
     }
-    int receiver = index.getReceiver(task);
+    for (int receiver : index.listCoveredReceivers(parallelism, header)) {
+      recordReceiver(receiver, status);
+    }
+  }
+
+  private void recordReceiver(int receiver, DeltaStatus status) {
     if (retainedCursors[receiver] < countedHead && status.retainedCursor() >= countedHead) {
       savedReceiverCount++;
     }

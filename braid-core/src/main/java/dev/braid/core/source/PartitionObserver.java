@@ -46,7 +46,8 @@ final class PartitionObserver {
   }
 
   private static HotKeyThreshold createThreshold(JobTopology topology) {
-    return new HotKeyThreshold(topology.hotKeyPolicy(), topology.parallelism().aggregateCount());
+    return new HotKeyThreshold(
+        topology.hotKeyPolicy(), topology.parallelism().countOriginalOwners());
   }
 
   StoredHotKeys captureHotKeys() {

@@ -1,9 +1,11 @@
 package dev.braid.core.source;
 
+import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.Shard;
 
 /** Numbers a source's receivers: for each view, its aggregate tasks and then its partial tasks. */
 public record ReceiverIndex(int firstView, int viewCount, int aggregateCount, int partialCount) {
@@ -28,6 +30,17 @@ public record ReceiverIndex(int firstView, int viewCount, int aggregateCount, in
   public int getReceiver(TaskId task) {
     int firstReceiver = (task.stage() - firstView) * countTasksPerView();
     return firstReceiver + task.index() + (task.kind() == TaskKind.PARTIAL ? aggregateCount : 0);
+  }
+
+  /**
+   * Returns the subscriber of {@code header}, and then its other children if it is a parent (R16).
+   */
+  int[] listCoveredReceivers(Parallelism parallelism, MessageHeader header) {
+    int[] receivers = new int[Shard.countCoveredReceivers(parallelism, header)];
+    for (int child = 0; child < receivers.length; child++) {
+      receivers[child] = getReceiver(header.sender()) + child * (aggregateCount / receivers.length);
+    }
+    return receivers;
   }
 
   public TaskId getTask(int receiver) {

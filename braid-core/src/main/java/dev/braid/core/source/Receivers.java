@@ -1,9 +1,11 @@
 package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -12,8 +14,13 @@ import dev.braid.core.channel.ReplayRefusal;
 import dev.braid.core.edge.Subscribers;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.routing.Shard;
 import dev.braid.core.task.TaskContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a source knows of each receiver, in parallel arrays.
@@ -67,6 +75,9 @@ final class Receivers {
   private final int[] sentBytes;
   private final int[] creditBytes;
   private final int[] heardMillis;
+
+  /** By receiver, all children of a subscribed parent, whose sections it gets together (R16). */
+  private final Int2ObjectMap<int[]> childrenByParent = new Int2ObjectRBTreeMap<>();
 
   private int subscribedAggregateCount;
   private long sentOffset;
@@ -127,7 +138,67 @@ final class Receivers {
     retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
 
     heardMillis[receiver] = toWrappingMillis(context.getNanos());
+    recordChildren(receiver, message.header());
     return match == Subscribers.Match.NEW ? receiver : -1;
+  }
+
+  /** Each child starts from its parent's checkpoints, so what those hold applies to all of them. */
+  private void recordChildren(int receiver, MessageHeader header) {
+    Parallelism parallelism = context.getTopology().parallelism();
+    if (Shard.countCoveredReceivers(parallelism, header) == 1) {
+      childrenByParent.remove(receiver);
+      return;
+    }
+    int[] children = index.listCoveredReceivers(parallelism, header);
+    childrenByParent.put(receiver, children);
+    for (int child : children) {
+      if (!isSubscribed(child)) {
+        retainedCursors[child] = retainedCursors[receiver];
+        backupCursors[child] = backupCursors[receiver];
+        pendingBackupCursors[child] = pendingBackupCursors[receiver];
+      }
+    }
+  }
+
+  boolean isParent(int receiver) {
+    return childrenByParent.containsKey(receiver);
+  }
+
+  IntSet getParents() {
+    return childrenByParent.keySet();
+  }
+
+  /**
+   * Returns a batch of {@code buffer} that continues the receiver's deltas from {@code cursor}, or
+   * null.
+   */
+  @Nullable DeltaBatch findBatch(OutputBuffer buffer, int receiver, long cursor) {
+    if (isParent(receiver)) {
+      for (int child : childrenByParent.get(receiver)) {
+        if (buffer.findBatch(child, cursor) == null) {
+          return null;
+        }
+      }
+    }
+    return buffer.findBatch(receiver, cursor);
+  }
+
+  /** Appends the receiver's deltas in {@code batch} to {@code target}. */
+  void copySections(DeltaBatch batch, int receiver, ByteWriter target) {
+    if (!isParent(receiver)) {
+      copySection(batch, receiver, target);
+      return;
+    }
+    for (int child : childrenByParent.get(receiver)) {
+      copySection(batch, child, target);
+    }
+  }
+
+  private static void copySection(DeltaBatch batch, int receiver, ByteWriter target) {
+    int section = batch.findSection(receiver);
+    if (section >= 0) {
+      EntryCodec.copyEntries(batch.openSection(section), target);
+    }
   }
 
   /** Stops the source if a cursor covers another record than the source has read at that offset. */

@@ -100,7 +100,7 @@ public final class ReplayTask implements Backfill.Listener {
   public boolean offerStatus(Message message, DeltaStatus status, boolean isSelected) {
     recordCursor(status.cursor(), status.leaderEpoch());
     recordCursor(status.getAppliedOffset(), status.getAppliedLeaderEpoch());
-    evidence.recordStatus(message.header().sender(), status);
+    evidence.recordStatus(message.header(), status);
     updateTruncationStatus();
     isTrimOffsetKnown |= provesNothingIsTrimmed(status);
     if (!isSelected || status.cursor() < firstServableOffset) {

@@ -228,14 +228,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       throw new FormatException("a source task got a message of type " + message.header().type());
     }
     if (halt != null) {
-      halt.recordStatus(
-          message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
+      halt.recordStatus(message.header(), DeltaStatus.readFrom(message.copyPayload().payload()));
       if (!halt.isServing()) {
         return;
       }
     } else if (!evidence.isFinal()) {
       evidence.recordStatus(
-          message.header().sender(), DeltaStatus.readFrom(message.copyPayload().payload()));
+          message.header(), DeltaStatus.readFrom(message.copyPayload().payload()));
       updateTruncationStatus();
     }
     sender.handleStatus(message);

@@ -2,11 +2,11 @@ package dev.braid.core.source;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.DeltaStatus;
+import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -116,17 +116,19 @@ final class TruncationEvidence {
     }
   }
 
-  void recordStatus(TaskId receiver, DeltaStatus report) {
+  void recordStatus(MessageHeader header, DeltaStatus report) {
     if (report.subscription().senderEpoch() != context.getEpoch()) {
       return;
     }
-    knownReceivers.set(index.getReceiver(receiver));
-    if (!report.isRecovering()) {
-      recoveredReceivers.set(index.getReceiver(receiver));
-      if (receiver.kind() == TaskKind.AGGREGATE && !report.isCheckingVersions()) {
-        checkedOwners.set(index.getReceiver(receiver));
+    for (int receiver : index.listCoveredReceivers(context.getTopology().parallelism(), header)) {
+      knownReceivers.set(receiver);
+      if (!report.isRecovering()) {
+        recoveredReceivers.set(receiver);
+        if (index.isAggregate(receiver) && !report.isCheckingVersions()) {
+          checkedOwners.set(receiver);
+        }
+        hasSurvivingOwner |= index.isAggregate(receiver) && !report.mayBeTruncated();
       }
-      hasSurvivingOwner |= receiver.kind() == TaskKind.AGGREGATE && !report.mayBeTruncated();
     }
     if (report.getAppliedLeaderEpoch() != RecordBatch.UNKNOWN_LEADER_EPOCH
         && report.getAppliedOffset() > highestCursor.offset()) {

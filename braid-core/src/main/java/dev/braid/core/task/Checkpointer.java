@@ -7,6 +7,7 @@ import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.ChildMetadata;
 import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.metadata.TaskMetadata;
 import dev.braid.state.RestoredCheckpoint;
@@ -84,7 +85,9 @@ public final class Checkpointer {
       return TaskMetadata.createInitial(job, context.getId());
     }
     try {
-      return MetadataCodec.decodeMetadata(checkpoint.metadata(), job, context.getId());
+      return store.isRestoredFromParent()
+          ? ChildMetadata.decodeMetadata(checkpoint.metadata(), job, context.getId())
+          : MetadataCodec.decodeMetadata(checkpoint.metadata(), job, context.getId());
     } catch (FormatException e) {
       throw new PermanentFailureException(
           checkpoint.id() + " cannot be restored: " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import dev.braid.core.channel.Payload;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
@@ -57,10 +58,10 @@ public final class TaskContext {
     this.lease = lease;
     this.placement = placement;
     this.id = id;
-    this.topology = selectTopology(placement, id);
     this.epoch = epoch;
+    this.topology = selectTopology(placement);
     this.eventHandler = eventHandler;
-    this.router = new KeyRouter(placement.getTopology());
+    this.router = new KeyRouter(selectEpochTopology(placement.getTopology(), id, epoch));
     this.intervals = createSendIntervals(services, placement);
     this.checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
     this.baseSubscriptionId = (2L * epoch + (isLoadedAfterFence ? 1 : 0)) << 32;
@@ -140,7 +141,7 @@ public final class TaskContext {
 
   public void setPlacement(JobPlacement placement) {
     this.placement = placement;
-    this.topology = selectTopology(placement, id);
+    this.topology = selectTopology(placement);
     intervals = createSendIntervals(services, placement);
     checkpointBudget = new CheckpointBudget(services.settings(), placement.getTopology());
   }
@@ -216,8 +217,16 @@ public final class TaskContext {
     memoryAccounts.forEach(PoolAccount::close);
   }
 
-  private static JobTopology selectTopology(JobPlacement placement, TaskId id) {
-    JobTopology job = placement.getTopology();
+  /** A source or partial task keeps the number of owners with which its epoch began (R16). */
+  public static JobTopology selectEpochTopology(JobTopology job, TaskId id, int epoch) {
+    Rescale rescale = job.parallelism().rescale();
+    return rescale != null && rescale.isOutdatedSender(id, epoch)
+        ? job.withParallelism(job.parallelism().withRescale(rescale.parentCount(), null))
+        : job;
+  }
+
+  private JobTopology selectTopology(JobPlacement placement) {
+    JobTopology job = selectEpochTopology(placement.getTopology(), id, epoch);
     return id.kind() == TaskKind.SOURCE ? job.selectGroup(id.stage()) : job;
   }
 

@@ -139,6 +139,10 @@ public record CopyWriter(
     if (job.awaitsStart()) {
       throw new CopyException("job " + job.name() + " has not started, so it has no state to copy");
     }
+    if (job.parallelism().rescale() != null) {
+      throw new CopyException(
+          "job " + job.name() + " cannot be copied until its rescale is complete");
+    }
     if (previous != null
         && !previous.description().topology().uniqueName().equals(job.uniqueName())) {
       throw new CopyException(

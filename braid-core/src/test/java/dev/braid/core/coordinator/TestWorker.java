@@ -205,6 +205,7 @@ final class TestWorker extends TestProcess {
                 : StopProgress.NONE,
             0,
             false,
+            /* isIndependentChild= */ false,
             checkpoints,
             List.of());
     submitAction(0, () -> agent.handleTaskReport(report));

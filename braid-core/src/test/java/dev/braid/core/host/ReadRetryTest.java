@@ -196,7 +196,7 @@ class ReadRetryTest {
       reader.read(new ReadRequest(JOB.id(), 0, List.of(new byte[1]), 0, timeoutNanos), rows -> {});
     } else {
       TaskId task = new TaskId(TaskKind.AGGREGATE, 0, 0);
-      reader.readPage(new PageRequest(JOB.id(), task, RowPage.START, 1, timeoutNanos), page -> {});
+      reader.readPage(new PageRequest(JOB, task, RowPage.START, 1, timeoutNanos), page -> {});
     }
   }
 

@@ -145,6 +145,7 @@ class RepairPlannerTest {
         StopProgress.NONE,
         0,
         false,
+        /* isIndependentChild= */ false,
         CheckpointRecord.NONE,
         List.of());
   }

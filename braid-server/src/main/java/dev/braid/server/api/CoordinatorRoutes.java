@@ -85,6 +85,7 @@ public final class CoordinatorRoutes {
     router.addRoute(Routes.LIST_TASKS, this::listTasks);
     router.addRoute(Routes.RESTART_TASK, this::restartTask);
     router.addRoute(Routes.BACK_UP_JOB, this::backUpJob);
+    router.addRoute(Routes.RESCALE_JOB, this::rescaleJob);
     router.addRoute(Routes.REPAIR_JOB, this::repairJob);
     router.addRoute(Routes.GET_CLUSTER, request -> describeCluster().thenApply(Response::ofJson));
     router.addRoute(Routes.FENCE_CLUSTER, request -> fenceCluster());
@@ -200,6 +201,26 @@ public final class CoordinatorRoutes {
     long requestId = JobBackup.getRequestId(request);
     return captureJob(request.getSegment(Routes.JOB))
         .thenCompose(job -> new JobBackup(client).pollBackup(job, requestId));
+  }
+
+  private CompletableFuture<Response> rescaleJob(Request request) {
+    String text = request.findParameter("parallelism");
+    if (text == null) {
+      throw HttpException.ofBadRequest("the query parameter parallelism is required");
+    }
+    int aggregateCount =
+        (int) Request.parseLong("parallelism", text, 1, SubmitRequest.MAX_AGGREGATE_COUNT);
+    return captureInstance(request)
+        .thenCompose(
+            job ->
+                access.<JobTopology>runOperation(
+                    (coordinator, callback) ->
+                        coordinator
+                            .getCommands()
+                            .rescaleJob(job.getTopology(), aggregateCount, callback)))
+        .thenCompose(job -> captureJob(job.name()))
+        .thenCompose(this::describeJob)
+        .thenApply(report -> Response.ofJson(HttpResponseStatus.ACCEPTED, report));
   }
 
   private CompletableFuture<Response> repairJob(Request request) {

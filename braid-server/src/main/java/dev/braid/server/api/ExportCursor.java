@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Parallelism;
 import dev.braid.core.read.RowSelection;
 import dev.braid.server.http.HttpException;
 import dev.braid.state.RowPage;
@@ -62,11 +63,12 @@ record ExportCursor(int viewId, int owner, long hash) {
   }
 
   private static String describeSelection(JobTopology job, @Nullable RowSelection selection) {
+    Parallelism parallelism = job.parallelism();
     return selection == null
-        ? ""
+        ? (parallelism.originalAggregateCount() == null ? "" : "/" + parallelism.aggregateCount())
         : "/%d/%s/%s"
             .formatted(
-                job.parallelism().aggregateCount(),
+                parallelism.aggregateCount(),
                 HexFormat.of().formatHex(selection.prefix()),
                 selection.windowStartMillis());
   }

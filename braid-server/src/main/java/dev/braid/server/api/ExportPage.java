@@ -103,6 +103,7 @@ final class ExportPage {
     PageRequest request =
         new PageRequest(
             job.id(),
+            job.parallelism(),
             new TaskId(TaskKind.AGGREGATE, view, owners[cursor.owner()]),
             cursor.hash(),
             rowLimit - rowCount,

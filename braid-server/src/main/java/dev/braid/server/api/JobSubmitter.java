@@ -177,7 +177,7 @@ final class JobSubmitter {
     Integer requestedCount = request.aggregateCount();
     if (requestedCount != null && requestedCount != storedCount) {
       throw HttpException.ofConflict(
-          "job '%s' has parallelism %d, which cannot change because it divides the job's state"
+          "job '%s' has parallelism %d, which only `braid rescale` can change"
               .formatted(job.name(), storedCount));
     }
   }
@@ -193,7 +193,7 @@ final class JobSubmitter {
   private DerivedSubmission prepareDerivedJob(
       SubmitRequest request, OriginRequest origin, ClusterSnapshot cluster) throws TopicException {
     JobTopology original = origin.findOriginal(request.name(), cluster.jobs());
-    checkParallelism(request, original);
+    checkParallelism(request, original.deriveSelfContainedJob());
     JobPlan plan = DerivedSubmission.matchPlan(original, request.plan());
     requireWorkers(cluster);
     InputTopic input =
@@ -204,7 +204,11 @@ final class JobSubmitter {
     List<ResultTopic> results =
         List.copyOf(
             prepareResultTopics(
-                    plan, plan.sinks(), input, original.parallelism().aggregateCount(), cluster)
+                    plan,
+                    plan.sinks(),
+                    input,
+                    original.deriveSelfContainedJob().parallelism().aggregateCount(),
+                    cluster)
                 .values());
     return new DerivedSubmission(
         request.name(),

@@ -75,6 +75,8 @@ final class Routes {
       Route.ofCommand(POST, "/v1/jobs/{job}/tasks/{task}/restart").withParameters("hold_ms");
   static final Route BACK_UP_JOB =
       Route.ofCommand(POST, "/v1/jobs/{job}/backup").withParameters(JobBackup.REQUEST_ID);
+  static final Route RESCALE_JOB =
+      Route.ofCommand(POST, "/v1/jobs/{job}/rescale").withParameters("parallelism", INSTANCE);
   static final Route GET_DEFINITION =
       Route.ofAdminQuery(GET, "/v1/jobs/{job}/definition").withParameters(INSTANCE);
   static final Route GET_BACKUP_OBJECT =
@@ -151,6 +153,7 @@ final class Routes {
           LIST_TASKS,
           RESTART_TASK,
           BACK_UP_JOB,
+          RESCALE_JOB,
           GET_DEFINITION,
           GET_BACKUP_OBJECT,
           PUT_BASE_OBJECT,

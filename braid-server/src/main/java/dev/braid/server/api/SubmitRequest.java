@@ -44,7 +44,7 @@ record SubmitRequest(
     @Nullable ImportRequest imports,
     JobFile file,
     boolean startsJob) {
-  private static final int MAX_AGGREGATE_COUNT = 100_000;
+  static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
 

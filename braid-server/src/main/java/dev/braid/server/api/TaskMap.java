@@ -24,18 +24,25 @@ record TaskMap(
     List<Stage> stages = new ArrayList<>();
     Map<String, List<Integer>> workers = new LinkedHashMap<>();
     Map<Integer, String> states = new LinkedHashMap<>();
-    List<TaskStatus> tasks = job.tasks();
+    // The status omits the children that await their split.
+    List<TaskId> tasks = job.getTopology().listTasks();
+    int position = 0;
     for (int index = 0; index < tasks.size(); index++) {
-      TaskStatus status = tasks.get(index);
-      NodeInfo worker = status.worker();
+      boolean isListed =
+          position < job.tasks().size()
+              && job.tasks().get(position).task().equals(tasks.get(index));
+      TaskStatus status = isListed ? job.tasks().get(position++) : null;
+      NodeInfo worker = status == null ? null : status.worker();
       if (worker != null) {
         workers.computeIfAbsent(worker.id(), id -> new ArrayList<>()).add(index);
       }
-      if (status.state() != TaskState.RUNNING) {
+      if (status == null) {
+        states.put(index, Labels.formatEnum(TaskState.RESTORING));
+      } else if (status.state() != TaskState.RUNNING) {
         states.put(index, Labels.formatTaskState(status));
       }
-      if (index + 1 == tasks.size() || tasks.get(index + 1).task().index() == 0) {
-        stages.add(describeStage(job.getTopology(), status.task()));
+      if (index + 1 == tasks.size() || tasks.get(index + 1).index() == 0) {
+        stages.add(describeStage(job.getTopology(), tasks.get(index)));
       }
     }
     return new TaskMap(stages, workers, states);

@@ -1,5 +1,8 @@
 package dev.braid.server.node;
 
+import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TaskPlacement;
@@ -44,7 +47,14 @@ final class CacheRetention {
       if (sessionIds.contains(task.session())
           || sessionIds.contains(task.getSuccessorSession())
           || (awaitsShare && job.isRunning())) {
-        prefixes.add(job.getTopology().getStoragePrefix(task.task()));
+        JobTopology topology = job.getTopology();
+        prefixes.add(topology.getStoragePrefix(task.task()));
+        Rescale rescale = topology.parallelism().rescale();
+        if (rescale != null
+            && !rescale.areChildrenIndependent()
+            && task.task().kind() == TaskKind.AGGREGATE) {
+          prefixes.add(topology.deriveParentJob().getStoragePrefix(rescale.getParent(task.task())));
+        }
       }
     }
     return prefixes;

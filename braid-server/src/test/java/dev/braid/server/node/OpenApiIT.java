@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compares the replies of a running cluster with docs/openapi.yaml. */
 class OpenApiIT {
+  private static final String RESCALE = "/v1/jobs/{job}/rescale";
   private static final String ROW = "/v1/jobs/{job}/views/{view}/rows/{key}";
   private static final String JOB = "/v1/jobs/{job}";
 
@@ -44,6 +45,12 @@ class OpenApiIT {
       checkPost(worker, "/v1/cluster/fence", 200, Map.of());
       job.checkProgress(List.of(worker));
       checkPost(worker, "/v1/jobs/{job}/backup", 200, Map.of());
+      int parallelism = worker.get(fillPath(JOB)).parseJson().get("parallelism").asInt();
+      checkReply(
+          "POST " + RESCALE,
+          202,
+          worker.post(fillPath(RESCALE) + "?parallelism=" + parallelism, Map.of()));
+      checkReply("POST " + RESCALE, 400, worker.post(fillPath(RESCALE), Map.of()));
       checkPost(worker, "/v1/jobs/{job}/input-retention", 200, Map.of("offsets", List.of(0, 0)));
 
       for (TestClient client : List.of(worker, new TestClient(cluster.coordinators.get(0)))) {

@@ -132,7 +132,16 @@ class TaskLoopsTest {
   @Test
   void pageDoesNotTimeOutInTheInbox() {
     answerQueries(MessageType.PAGE_REPLY, writer -> writer.writeLong(RowPage.END));
-    PageRequest request = new PageRequest(JOB_ID, OWNER, RowPage.START, 1, TIMEOUT_NANOS);
+    PageRequest request =
+        new PageRequest(
+            JOB_ID,
+            new Parallelism(1, 1, 1),
+            OWNER,
+            RowPage.START,
+            1,
+            TIMEOUT_NANOS,
+            () -> false,
+            null);
 
     var read = measureRead(() -> loops.readPage(0, request));
 

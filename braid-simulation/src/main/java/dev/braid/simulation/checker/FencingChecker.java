@@ -85,6 +85,12 @@ public final class FencingChecker {
         });
   }
 
+  /** Declares that a child of the task under {@code parentPrefix} has started in {@code epoch}. */
+  public void recordChildStart(String parentPrefix, int epoch) {
+    highestStartedEpochs.merge(parentPrefix, epoch, Math::max);
+    checkLeases();
+  }
+
   public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
     boolean isWrite = request.operation().equals("put") || request.operation().equals("delete");
     if (isWrite && !activeEpochs.containsKey(new Epoch(store.prefix(), store.epoch()))) {

@@ -10,9 +10,11 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.Violation;
+import dev.braid.state.ParentStore;
 import dev.braid.state.StoreSpecification;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,6 +42,13 @@ public final class LocalRecoveryChecker {
       return;
     }
 
+    if (topology.parallelism().awaitsSplit(task.task())) {
+      // The epoch only preloads its parent, and the split replaces it.
+      assignedStores
+          .computeIfAbsent(loop, ignored -> new HashSet<>())
+          .add(topology.getStoragePrefix(topology.parallelism().findCurrentOwner(task.task())) + 0);
+      return;
+    }
     if (!epochs.containsKey(task.task())) {
       scope.recordFirstAssignment(task.task(), loop.getWorker().getMachine());
     }
@@ -47,7 +56,9 @@ public final class LocalRecoveryChecker {
     if (task.isHandingOver()) {
       boolean isSinkHandover =
           hasAddedSink(topology, task.task()) && scope.startSinkHandover(task.task(), task.epoch());
-      if (!isSinkHandover && !scope.permitsMoveFrom(loop.getWorker().getMachine())) {
+      if (!isSinkHandover
+          && topology.parallelism().rescale() == null
+          && !scope.permitsMoveFrom(loop.getWorker().getMachine())) {
         throw new Violation(
             LocalRecoveryChecker.class,
             topology.getTaskName(task.task()) + " moves without a drain or a join");
@@ -108,7 +119,14 @@ public final class LocalRecoveryChecker {
   }
 
   public void checkStoreRequest(StoreSpecification store, RemoteService.Request request) {
-    if (!request.target().startsWith(store.prefix())
+    ParentStore parent = store.parent();
+    boolean isInherited =
+        parent != null
+            && !List.of("put", "delete", "compareAndSwap").contains(request.operation())
+            && Stream.of(parent.prefix(), parent.backupPrefix())
+                .anyMatch(request.target()::startsWith);
+    if (!isInherited
+        && !request.target().startsWith(store.prefix())
         && !request.target().startsWith(store.backup().prefix())) {
       throw new Violation(
           LocalRecoveryChecker.class, "the task of " + store.prefix() + " sends " + request);

@@ -22,7 +22,7 @@ class MutationCatalogueTest {
     assertThat(mutations).map(Mutation::name).doesNotHaveDuplicates();
     assertThat(mutations)
         .map(mutation -> mutation.name().split("-", 2)[0])
-        .containsAll(IntStream.rangeClosed(1, 15).mapToObj(rule -> "r" + rule).toList());
+        .containsAll(IntStream.rangeClosed(1, 16).mapToObj(rule -> "r" + rule).toList());
   }
 
   @Test

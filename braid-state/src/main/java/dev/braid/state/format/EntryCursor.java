@@ -3,6 +3,7 @@ package dev.braid.state.format;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowMerger;
@@ -76,6 +77,10 @@ public final class EntryCursor {
 
   public int getKeyLength() {
     return keyLength;
+  }
+
+  public boolean hasKeyIn(KeyFilter filter) {
+    return filter.containsKey(getArray(), getKeyOffset(), getKeyLength());
   }
 
   public long hashKey() {

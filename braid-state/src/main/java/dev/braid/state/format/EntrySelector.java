@@ -1,6 +1,7 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
@@ -51,7 +52,8 @@ public record EntrySelector(
   private void mergeRuns(
       List<List<EntryCursor>> runs, boolean includesOldestRun, Consumer<EntryCursor> onPiece) {
     RunMerger merge =
-        new RunMerger(merger, runs.size(), includesOldestRun, null, PIECE_BYTES, PIECE_BYTES);
+        new RunMerger(
+            merger, runs.size(), includesOldestRun, KeyFilter.ALL, PIECE_BYTES, PIECE_BYTES);
     List<Iterator<EntryCursor>> inputs = runs.stream().map(List::iterator).toList();
     while (!merge.isFinished()) {
       for (int index = 0; index < inputs.size(); index++) {

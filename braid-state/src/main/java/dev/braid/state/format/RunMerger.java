@@ -1,12 +1,11 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.state.Horizon;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges adjacent runs into one, holding one segment of each input and one of the output. Input 0
@@ -18,7 +17,7 @@ public final class RunMerger {
 
   private final RowMerger merger;
   private final boolean includesOldestRun;
-  private final @Nullable Horizon horizon;
+  private final KeyFilter keptKeys;
   private final RunBuilder output;
   private final EntryCursor[] cursors;
 
@@ -39,19 +38,19 @@ public final class RunMerger {
   private long suppliedBytes;
 
   /**
-   * If {@code includesOldestRun}, a delta without an older entry becomes a whole value. The keys
-   * that have expired at {@code horizon} are left out.
+   * If {@code includesOldestRun}, a delta without an older entry becomes a whole value. The output
+   * has only {@code keptKeys}.
    */
   public RunMerger(
       RowMerger merger,
       int inputCount,
       boolean includesOldestRun,
-      @Nullable Horizon horizon,
+      KeyFilter keptKeys,
       int segmentBytes,
       int blockBytes) {
     this.merger = merger;
     this.includesOldestRun = includesOldestRun;
-    this.horizon = horizon;
+    this.keptKeys = keptKeys;
     this.output = new RunBuilder(segmentBytes, blockBytes);
     Objects.checkIndex(inputCount, MAX_INPUT_COUNT + 1);
     this.cursors = new EntryCursor[inputCount];
@@ -133,8 +132,7 @@ public final class RunMerger {
   /** Writes the key at which the inputs in the mask {@code holders} stand, and advances them. */
   private void mergeKey(int holders) {
     EntryCursor entry = getCursor(holders);
-    if (horizon == null
-        || !horizon.isExpired(entry.getArray(), entry.getKeyOffset(), entry.getKeyLength())) {
+    if (entry.hasKeyIn(keptKeys)) {
       writeKey(holders, entry);
     }
     for (int rest = holders; rest != 0; rest &= rest - 1) {

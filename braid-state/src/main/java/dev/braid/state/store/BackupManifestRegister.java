@@ -129,7 +129,8 @@ final class BackupManifestRegister {
     try {
       BackupManifest decoded = BackupManifest.decode(content);
       Manifest checkpoint = decoded.checkpoint();
-      String stateName = context.specification.stateName();
+      String stateName =
+          context.specification.getStateName(checkpoint == null ? 0 : checkpoint.id().epoch());
       if (checkpoint != null && !stateName.equals(checkpoint.stateName())) {
         return "%s belongs to %s, not to %s"
             .formatted(objectName, checkpoint.stateName(), stateName);

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -155,6 +156,11 @@ final class BackupWriter implements TaskBackup {
           () -> hasSkippedCheckpoints = false);
     }
     return !hasSkippedCheckpoints;
+  }
+
+  /** Returns the checkpoint in the backup, which must exist. */
+  Manifest getManifest() {
+    return Objects.requireNonNull(register.getManifest().checkpoint());
   }
 
   void handleCapture() {
@@ -311,7 +317,7 @@ final class BackupWriter implements TaskBackup {
       LOGGER.warn(
           "the backup {} waits for a new checkpoint, because {} is corrupt or missing",
           prefix,
-          context.getFullName(unreadableObjects.get(0)));
+          context.getStoredName(unreadableObjects.get(0)));
       runSet.getRuns().stream()
           .filter(
               run ->

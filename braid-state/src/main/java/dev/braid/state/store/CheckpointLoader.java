@@ -168,10 +168,10 @@ final class CheckpointLoader {
 
   private void checkReferences(Checkpoint checkpoint, int attempt) {
     String stateName = checkpoint.manifest().stateName();
-    if (stateName != null && !stateName.equals(context.specification.stateName())) {
+    String expectedName = context.specification.getStateName(getCandidate().epoch());
+    if (stateName != null && !stateName.equals(expectedName)) {
       rejectCandidate(
-          "%s belongs to %s, not to %s"
-              .formatted(getCandidate(), stateName, context.specification.stateName()));
+          "%s belongs to %s, not to %s".formatted(getCandidate(), stateName, expectedName));
       return;
     }
     // Every checkpoint from the backup on has a name.

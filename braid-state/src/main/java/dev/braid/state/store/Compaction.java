@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.state.Horizon;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.format.EncodedSegment;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.RunMerger;
@@ -49,7 +50,7 @@ final class Compaction {
             context.specification.merger(),
             inputs.size(),
             inputs.contains(runs.get(runs.size() - 1)),
-            horizon,
+            selectKeptKeys(context.specification.getKeyFilter(), horizon),
             segmentBytes,
             context.settings.blockBytes());
   }
@@ -114,5 +115,12 @@ final class Compaction {
     } else {
       context.runInBackground(merger::mergeEntries, this::continueAfterMerge);
     }
+  }
+
+  private static KeyFilter selectKeptKeys(KeyFilter ownKeys, @Nullable Horizon horizon) {
+    return horizon == null
+        ? ownKeys
+        : (key, offset, length) ->
+            !horizon.isExpired(key, offset, length) && ownKeys.containsKey(key, offset, length);
   }
 }

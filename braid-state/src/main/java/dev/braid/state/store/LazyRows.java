@@ -158,7 +158,7 @@ final class LazyRows implements LazyTable {
       List<PageLoader.Slice> slices = pollSlices.apply(pageLoader);
       return slices == null
           ? null
-          : new PageBuilder(context.specification.merger(), fromHash, maxEndHash, maxRowCount)
+          : new PageBuilder(context.specification, fromHash, maxEndHash, maxRowCount)
               .buildPage(slices, table, resident);
     };
   }

@@ -70,6 +70,13 @@ final class LogStructuredStore implements TaskStore {
   }
 
   @Override
+  public boolean isRestoredFromParent() {
+    return getRestoredCheckpoint()
+        .filter(checkpoint -> context.specification.isInherited(checkpoint.id().epoch()))
+        .isPresent();
+  }
+
+  @Override
   public boolean isRestoredWithoutStateName() {
     getRestored();
     return isRestoredWithoutStateName;
@@ -177,6 +184,16 @@ final class LogStructuredStore implements TaskStore {
   @Override
   public long getStateBytes() {
     return restored == null ? 0 : restored.getStateBytes();
+  }
+
+  @Override
+  public boolean isIndependent() {
+    return restored != null && restored.inheritedRuns.isIndependent();
+  }
+
+  @Override
+  public long getInheritedBytes() {
+    return restored == null ? 0 : restored.inheritedRuns.sumBytes();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package dev.braid.state.store;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.RowPage;
+import dev.braid.state.StoreSpecification;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
@@ -27,6 +29,7 @@ final class PageBuilder {
   private record Entry(long hash, RowPage.Row row, boolean isDelta) {}
 
   private final RowMerger merger;
+  private final KeyFilter keyFilter;
   private final long fromHash;
   private final int maxRowCount;
 
@@ -38,9 +41,10 @@ final class PageBuilder {
   /** Falls whenever an input is known only that far, or alone exceeds the page's limits. */
   private long endHash;
 
-  PageBuilder(RowMerger merger, long fromHash, long maxEndHash, int maxRowCount) {
+  PageBuilder(StoreSpecification specification, long fromHash, long maxEndHash, int maxRowCount) {
     this.endHash = maxEndHash;
-    this.merger = merger;
+    this.merger = specification.merger();
+    this.keyFilter = specification.getKeyFilter();
     this.fromHash = fromHash;
     this.maxRowCount = maxRowCount;
   }
@@ -59,7 +63,7 @@ final class PageBuilder {
     SizeLimit limit = new SizeLimit();
     while (cursor.advanceEntry()) {
       long hash = cursor.hashKey();
-      if (hash < fromHash) {
+      if (hash < fromHash || !cursor.hasKeyIn(keyFilter)) {
         continue;
       }
       if (!limit.admitHash(hash)) {

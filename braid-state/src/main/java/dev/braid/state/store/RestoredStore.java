@@ -31,6 +31,7 @@ final class RestoredStore {
   final LazyRows lazyRows;
   final ResidentRows resident;
   final BackupWriter backup;
+  final InheritedRuns inheritedRuns;
   private final StoreContext context;
   private final MemoryTable table;
   private final RunSet runSet;
@@ -91,6 +92,7 @@ final class RestoredStore {
     this.collector =
         new GarbageCollector(context, checkpoint == null ? null : checkpoint.manifest());
     this.backup = new BackupWriter(context, loaded, runSet, compactor, collector);
+    this.inheritedRuns = new InheritedRuns(context.specification, runSet, compactor, backup);
     if (!runs.isEmpty()) {
       cache.probeSegments(runs.stream().flatMap(run -> run.segments.stream()).toList());
     }
@@ -120,6 +122,7 @@ final class RestoredStore {
       deadline = Math.min(deadline, compactor.startCompactions(nowNanos));
       deadline = Math.min(deadline, scrubber.verifyNextSegment(nowNanos));
       deadline = Math.min(deadline, refiller.refillNextSegment(nowNanos));
+      inheritedRuns.maybeRequestBackup();
     }
     deadline = Math.min(deadline, backup.step(nowNanos));
     cache.submitReads();
@@ -196,7 +199,10 @@ final class RestoredStore {
   }
 
   boolean isCheckpointNeeded() {
-    return isFlushNeeded() || backup.isCheckpointNeeded();
+    // No run is rewritten before the first checkpoint.
+    return isFlushNeeded()
+        || backup.isCheckpointNeeded()
+        || (!mayWrite && !inheritedRuns.isIndependent());
   }
 
   private boolean isFlushNeeded() {

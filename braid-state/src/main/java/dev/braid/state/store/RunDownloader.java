@@ -133,7 +133,9 @@ final class RunDownloader {
       if (!entries.advanceEntry()) {
         return true;
       }
-      table.preloadEntry(entries, scratch);
+      if (entries.hasKeyIn(context.specification.getKeyFilter())) {
+        table.preloadEntry(entries, scratch);
+      }
     }
     return false;
   }

@@ -73,7 +73,7 @@ final class RunScan implements KeyScan {
   @Override
   public byte @Nullable [] pollKey() {
     for (EntryCursor entry; (entry = pollEntries()) != null; finishPage()) {
-      if (entry.advanceEntry()) {
+      if (advanceToOwnKey(entry)) {
         position = entry.hashKey();
         pageKeyCount++;
         return Arrays.copyOfRange(
@@ -205,5 +205,14 @@ final class RunScan implements KeyScan {
       }
     }
     return endHash;
+  }
+
+  private boolean advanceToOwnKey(EntryCursor entry) {
+    while (entry.advanceEntry()) {
+      if (entry.hasKeyIn(context.specification.getKeyFilter())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

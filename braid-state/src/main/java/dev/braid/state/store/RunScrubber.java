@@ -91,7 +91,7 @@ final class RunScrubber {
     if (!isIntact && !entry.segment().isRetired) {
       LOGGER.warn(
           "object {} is corrupt or missing, so its run is written again from the disk cache",
-          context.getFullName(entry.segment().descriptor.getObject()));
+          context.getStoredName(entry.segment().descriptor.getObject()));
       compactor.rewriteRun(entry.run());
     }
   }

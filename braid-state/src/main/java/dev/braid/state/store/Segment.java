@@ -54,7 +54,7 @@ final class Segment {
 
   Segment(SegmentDescriptor descriptor, StoreContext context) {
     this.descriptor = descriptor;
-    this.cacheEntryName = context.getFullName(descriptor.getObject());
+    this.cacheEntryName = context.getStoredName(descriptor.getObject());
     this.isSmall =
         descriptor.dataBytes() <= context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
     this.memory = context.memory;

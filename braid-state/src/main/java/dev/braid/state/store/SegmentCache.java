@@ -172,6 +172,10 @@ final class SegmentCache {
   }
 
   void deleteSegment(Segment segment) {
+    if (context.specification.isInherited(segment.descriptor.getObject().epoch())) {
+      // A sibling on this worker may still read the file.
+      return;
+    }
     String name = segment.cacheEntryName;
     context.runInBackground(
         () -> {

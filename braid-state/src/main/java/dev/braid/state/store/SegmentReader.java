@@ -335,6 +335,6 @@ final class SegmentReader {
 
   private UnreadableSegmentException describeFailure(Segment segment, String problem) {
     return new UnreadableSegmentException(
-        "object " + context.getFullName(segment.descriptor.getObject()) + " " + problem);
+        "object " + context.getStoredName(segment.descriptor.getObject()) + " " + problem);
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.state.store;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import dev.braid.state.ParentStore;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStore;
 import dev.braid.state.format.ObjectName;
@@ -46,6 +47,7 @@ final class StoreContext {
   int scanPageCount;
 
   private final StoreEnvironment environment;
+  private final ObjectStore objects;
   private final Runnable stepRequester;
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(1, Comparator.comparingLong(Timer::deadlineNanos));
@@ -65,6 +67,11 @@ final class StoreContext {
       StoreEnvironment environment, StoreSpecification specification, Runnable stepRequester) {
     this.environment = environment;
     this.specification = specification;
+    ParentStore parent = specification.parent();
+    this.objects =
+        parent == null
+            ? environment.objects()
+            : new InheritingObjectStore(environment.objects(), specification, parent);
     this.stepRequester = stepRequester;
     this.resources = environment.resources();
     this.settings = resources.settings;
@@ -98,6 +105,13 @@ final class StoreContext {
   long hashDelayNanos(String purpose, long limitNanos) {
     long hash = HashCommon.murmurHash3((long) (purpose + specification.prefix()).hashCode());
     return Math.floorMod(hash, Math.max(1, limitNanos));
+  }
+
+  /** Returns the name under which the object store has the object, which may be the parent's. */
+  String getStoredName(ObjectName name) {
+    return objects instanceof InheritingObjectStore inheriting
+        ? inheriting.resolveName(getFullName(name))
+        : getFullName(name);
   }
 
   void requestStep() {
@@ -171,12 +185,12 @@ final class StoreContext {
   }
 
   void getObject(String fullName, Consumer<Optional<StoredObject>> onResult) {
-    sendRequest("GET " + fullName, reply -> getObjects().get(fullName, reply), onResult, 0);
+    sendRequest("GET " + fullName, reply -> objects.get(fullName, reply), onResult, 0);
   }
 
   /** Reads an object of about {@code sizeBytes} that the start of this epoch waits for. */
   void getLoadedObject(String fullName, long sizeBytes, Consumer<Optional<StoredObject>> onResult) {
-    Consumer<Callback<Optional<StoredObject>>> request = reply -> getObjects().get(fullName, reply);
+    Consumer<Callback<Optional<StoredObject>>> request = reply -> objects.get(fullName, reply);
     sendRequest(
         "GET " + fullName,
         sizeBytes <= MAX_HEDGED_OBJECT_BYTES ? hedgeDuringRecovery(request) : request,
@@ -202,7 +216,7 @@ final class StoreContext {
           if (isCancelled.getAsBoolean()) {
             reply.handleSuccess(Optional.empty());
           } else {
-            getObjects().getRange(fullName, offset, length, reply);
+            objects.getRange(fullName, offset, length, reply);
           }
         },
         onResult,
@@ -219,7 +233,7 @@ final class StoreContext {
     long startNanos = getNanos();
     this.<String>sendRequest(
         "PUT " + fullName,
-        reply -> getObjects().put(fullName, content, reply),
+        reply -> objects.put(fullName, content, reply),
         tag -> {
           resources.writeLatency.recordWrite(content.length, startNanos, getNanos());
           onStored.run();
@@ -231,7 +245,7 @@ final class StoreContext {
   void copyObject(String source, String target, Consumer<Boolean> onResult) {
     sendRequest(
         "COPY " + source + " to " + target,
-        reply -> getObjects().copy(source, target, reply),
+        reply -> objects.copy(source, target, reply),
         onResult,
         0);
   }
@@ -244,7 +258,7 @@ final class StoreContext {
       Consumer<Optional<String>> onResult) {
     sendRequest(
         "conditional PUT " + fullName,
-        reply -> getObjects().compareAndSwap(fullName, expectedTag, content, reply),
+        reply -> objects.compareAndSwap(fullName, expectedTag, content, reply),
         onResult,
         0);
   }
@@ -256,7 +270,7 @@ final class StoreContext {
   void deleteObject(String fullName, Runnable onDeleted) {
     this.<String>sendRequest(
         "DELETE " + fullName,
-        reply -> getObjects().delete(fullName, reply),
+        reply -> objects.delete(fullName, reply),
         deleted -> onDeleted.run(),
         0);
   }
@@ -266,7 +280,7 @@ final class StoreContext {
   }
 
   void listObjects(String prefix, Consumer<ObjectListing> onResult) {
-    sendListing(prefix, reply -> getObjects().list(prefix, reply), onResult);
+    sendListing(prefix, reply -> objects.list(prefix, reply), onResult);
   }
 
   /** Lists the checkpoints from {@code first} on, and at least the objects of later sequences. */
@@ -275,7 +289,7 @@ final class StoreContext {
     String startAfter = fullName.substring(0, fullName.length() - 1);
     sendListing(
         specification.prefix(),
-        reply -> getObjects().listAfter(specification.prefix(), startAfter, reply),
+        reply -> objects.listAfter(specification.prefix(), startAfter, reply),
         onResult);
   }
 
@@ -303,10 +317,6 @@ final class StoreContext {
         hedgeDuringRecovery(request),
         summaries -> onResult.accept(ObjectListing.parseListing(prefix, summaries)),
         0);
-  }
-
-  private ObjectStore getObjects() {
-    return environment.objects();
   }
 
   /** A first epoch replaces no published results, and all tasks of a job start theirs together. */

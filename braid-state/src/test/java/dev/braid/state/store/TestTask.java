@@ -112,7 +112,8 @@ final class TestTask {
                         worker.backupRefreshCount,
                         worker.spreadNanos,
                         worker.fallback,
-                        UnaryOperator.identity())),
+                        UnaryOperator.identity()),
+                    worker.parent),
                 () -> scheduleStep(loop.getNanos()));
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.state.store;
 
 import dev.braid.state.BackupSpecification;
+import dev.braid.state.ParentStore;
 import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,9 @@ final class TestWorker {
   long spreadNanos;
 
   BackupSpecification.Fallback fallback = BackupSpecification.Fallback.BACKUP;
+
+  /** The parent of the tasks that are opened later, or null. */
+  ParentStore parent;
 
   final TestLoop loop;
   final TestObjectStore objects;

@@ -1,0 +1,48 @@
+# Rescaling
+
+## The problem
+
+A job's parallelism was fixed for good, and its counters outlive Kafka's retention, so a larger job could not be computed again.
+The goal was to multiply the aggregate tasks under load, with a pause like that of a planned move whatever the state's size.
+
+## The design
+
+With k times N owners, child `j` has exactly one parent, `j % N`. So a child is an ordinary successor that sees only some keys, and R6, R7 and R10 need no new argument.
+The rule is R16, and the model is `specs/rescale.pml`.
+
+1. One write stores the new count. All children are tasks from then on, so placement and recovery need no change. Until its split, a child's epoch only preloads its parent.
+2. Sources and partial tasks restart in place. An epoch keeps one modulus, which follows from its number, so no buffer, backfill or chunk ever mixes two.
+   A parent gets the sections of its k children in one frame, and its acknowledgements count for all of them.
+3. A parent hands over as in a planned move. The write that would give it its next epoch splits it instead, if its children are ready.
+4. The children read the parent's objects in place, rewrite them with a filter, and write a backup. Then the parent's prefixes are deleted.
+
+## Options
+
+None of the rejected ones was built. They were rejected by reasoning from the code.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When do keys switch? | All in one write, or parent by parent | Parent by parent. One write would be a stop of the whole job, and the slowest parent would decide its length. |
+| How does a child get its state? | (a) It copies the parent's segments before the split. (b) It starts from an older copy and replays. (c) It reads them in place. | (c). With (a), the store writes k copies before the filter writes another, and a compaction just before the handover puts its whole output into the pause. With (b), a copy can precede a skip of lost input, or input that a cancellation has released. (c) costs one decorator of the object store, because an object's epoch tells whose it is. |
+| Where is the first child? | It keeps the parent's prefix, or gets a new one | A new one. The parent's prefix is then frozen, so any epoch of any sibling can start from it, and nobody's garbage collector has to know of the others. |
+| Who adapts the deltas? | The source filters an old section for each child, or joins new sections for a parent | It joins. A filter needs more receivers than the old epoch has slots for, so the source would have to restart anyway. |
+| How does a sender tell a parent from its first child? | By the placement, or by the subscription | By the subscription. Sender and receiver can have different versions of the cluster state. The modulus is left out of the messages of a job that was never rescaled, so their bytes are unchanged. |
+| How do exports and prefixes work meanwhile? | Refuse them, follow the splits, or address children | They address children from the first write on, and a parent filters its pages. So a cursor stays valid through all splits. |
+| How is a cancelled job rescaled? | Split all parents in one write, or run the same steps after it resumes | The same steps. The parents of an earlier release then write a current checkpoint first, and there is no second path to test. |
+
+## Wrong guesses
+
+- The first version raised the epochs of a parent's sink tasks in the split's write, to save a round trip. A worker reports an epoch that it has never started
+  as stopped, at once and from another thread, while the earlier epoch can still run on its loop. That would have broken R6 in a cancellation. Sink tasks now stop themselves.
+- A child's preload named its parent's prefix once. A repair that rebuilt the parent changed the prefix, and the child never became ready. Seeds with damage found that.
+- A first model with backups, a sink and crashes together had 15 million states for two events. It now checks the three separately.
+
+## What the tests cannot show
+
+The simulation rewrites a child's runs within milliseconds, so its scripts never scan an inherited run. `InheritanceTest` covers those filters. That a child waits for its parent's fence is
+checked by the model and by `FencingChecker`, but no script reaches a handover of an unfenced parent.
+
+## Views with a retention
+
+They are refused. An owner's count of expired events is the difference between its partial tasks' totals and the versions of its slots, at equal horizons, and both sides keep those
+totals for each owner and window. Neither can divide them among children without reading its rows. Giving all totals to the first child is exact only while the siblings' horizons are equal.
