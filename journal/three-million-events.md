@@ -34,3 +34,20 @@ I had expected the source workers to be the limit. They were nearly idle.
 Since the first run, the store has a budget, the cluster state one writer at a time, and the sinks append without transactions. Do those remove its failures? Can 16 MinIO servers take the seeding, the start and the
 checkpoints of 39,000 owners, and how many minutes does the seeding take? Can one coordinator's tunnel carry the heartbeats of 2,000 workers? None of that has run on separate machines, and each could end the large run before its load.
 The cluster has the full load, tasks and store, but 358 workers, on 111 machines with 588 cores.
+
+It ran on 1c1f2767, and cost 136 core-hours. **It ended without a report, because the store collapsed.** The delays below were read from a heap dump of the driver, and include the faults' paths.
+
+| Seconds | HTTP, p50 / p99 / max in ms | Seller topic |
+| --- | --- | --- |
+| 0 to 10, on cold JVMs | 342 / 1,503 / 2,527 | 577 / 2,979 / 3,728 |
+| 10 to 20 | 312 / 545 / 1,067 | 463 / 1,159 / 1,529 |
+| 50 to 60, in a burst of 9.3M events/s | 337 / 633 / 1,539 | 432 / 1,038 / 1,776 |
+| 80 to 90, after the loss of 360 tasks with 20 MB each | 389 / 858 / 22,238 | 471 / 6,103 / 12,549 |
+
+- No healthy worker was revoked. With larger input batches, 24 brokers with 4 cores took the burst. With appends, the topic followed HTTP by about 100 ms at the median, where it had been 300.
+- An echo of 2,000 heartbeats every 250 ms had a p99 of 9 to 57 ms. At twice that rate it had 300 to 460 ms, so one tunnel has less than a factor of 2 to spare.
+- **A MinIO cluster is as slow as its slowest server.** The host of one stole 60% of its time. Each listing asks all servers, and locks span several. Seeding 20 GB took 172 s, the start 107 s, and revocations 3 to 6 s.
+  From about 90 s, 18,621 tasks could not checkpoint, and the requests rose from 750 to 6,400 a second. The cluster state could not be written for the last 150 s, so a killed source worker was never replaced.
+
+I had taken more servers for more capacity. S3 partitions by prefix, and a request touches one partition. So `scale-run` now starts independent servers, and a router on each machine hashes the task's directory.
+The cluster state has a server of its own. That is kinder to Braid than one S3 prefix would be, and the request rate must be compared with S3's limits separately.

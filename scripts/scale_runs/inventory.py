@@ -3,6 +3,8 @@
 from pathlib import Path
 from typing import NamedTuple
 
+from scale_runs.store_router import FIRST_TASK_SERVER_INDEX
+
 ROLES = ("broker", "store", "coordinator", "worker", "producer", "driver", "verifier", "recorder")
 
 
@@ -69,6 +71,6 @@ def read_inventory(path: Path) -> Inventory:
         if not inventory.list_hosts(role):
             raise ValueError(f"the inventory {path} has no {role}")
     store_count = len(inventory.list_hosts("store"))
-    if store_count > 1 and store_count % 2:
-        raise ValueError(f"expected one store or an even number, but {path} has {store_count}")
+    if 1 < store_count <= FIRST_TASK_SERVER_INDEX:
+        raise ValueError(f"expected one store or at least three, but {path} has {store_count}")
     return inventory

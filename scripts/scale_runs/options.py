@@ -17,6 +17,7 @@ class Options(argparse.Namespace):
     data_directory: Path
     output_directory: Path
     minio: str
+    haproxy: str
     first_port: int
     name: str
     topic: str | None
@@ -57,6 +58,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--data-directory", required=True, type=Path)
     add("--output-directory", required=True, type=Path, help="for logs and reports")
     add("--minio", default="minio", help="the MinIO program")
+    add("--haproxy", default="haproxy", help="the HAProxy program, for several stores")
     add("--first-port", type=int, default=7400, help="each node takes two ports from here on")
     add("--name", default="scale", help="the job's name")
     add("--topic", help="the input topic (default: NAME-events)")

@@ -54,6 +54,8 @@ class Services:
         # The last argument only identifies the process for signal_services.
         command = [sys.executable, machine_sampler.__file__, f"{self.data_directory}/"]
         self.start_process(f"machine-{self.options.host}", command, {})
+        if self.store.has_router:
+            self.start_store_router()
         machines = self.options.inventory.select_machines(self.options.host)
         for machine in sorted(machines, key=lambda machine: machine.role != "store"):
             match machine.role:
@@ -143,6 +145,12 @@ class Services:
         self.store.get_directory(self.options.host).mkdir(exist_ok=True)
         command, variables = self.store.build_server_command(), self.store.get_server_variables()
         self.start_process(f"minio-{self.options.host}", command, variables)
+
+    def start_store_router(self) -> None:
+        path = self.data_directory / "haproxy.cfg"
+        self.store.write_router_configuration(path)
+        command = [self.options.haproxy, "-f", str(path)]
+        self.start_process(f"router-{self.options.host}", command, {})
 
     def start_node(self, machine: Machine, index: int) -> None:
         """Starts one of the machine's nodes, which share its cores and memory equally."""
