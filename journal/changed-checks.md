@@ -457,3 +457,7 @@ so it expects that after 3.75 s, and then for as long as before.
 
 - `CheckpointScheduleTest` expects the [lower budgets](store-budget.md): 600 checkpoints a second in place of 750, with proportional bounds, and 200 for early rounds. Its cases are otherwise the same.
 - `ScaleRunIT` expects one event fewer, because seeding no longer sends one.
+
+## Packets of version 8
+
+`PacketFormatTest.framesForOneEventLoopShareAPacketAndAHeader` has the new version and one more byte, a source's count of check progress. `FrameTest` refuses handshakes of versions 8 and 10 in place of 9.

@@ -120,6 +120,20 @@ The price of the shorter timeout is `silentSinkHidesNoLossAfterAPartialFailure`,
 To look for false alarms, the check was forced after every restart of an owner. No seed of `SeedRunTest` then reported a loss. But in the first version, one failover seed delayed a row by 19 s.
 That version held the first frame while a hot key waited for its partial task. The owner now adds such a key to its snapshot, which the sink compares as before, and the seed passes.
 
+### Evidence in another owner's topic
+
+An owner first waited only for its own sinks. In `known/view-without-sink-goes-back`, a view without a sink served version 52 after 100, until another view's sink found the loss.
+The cause is wider than that script: an owner whose lost rows were read over HTTP, but had not reached its sink, did the same.
+
+| Option | Result |
+| --- | --- |
+| Only an owner without a sink waits | Not built. It leaves `ownerWhoseSinkHasNoEvidenceServesNoLowerRow`. |
+| Every recovered owner waits for `EXCLUDED`, which already means that all owners have passed | Chosen. An owner now reports its pass at once. |
+| The same, with a fixed timeout | A long check of another owner would outlast it. So an owner reports progress to one source, which counts it in its frames, and that restarts the others' timeouts. |
+| The coordinators collect the checks of all groups | Not built. It would make reads depend on a write of the cluster state. A job with sinks in another group waits for the whole timeout. |
+
+The price: after an election that coincides with a source's restart, one owner or sink that is down delays the reads of all recovering owners by the timeout. Owners that kept running still never wait.
+
 ## Input positions in each transaction
 
 Versions miss a loss if every affected key has got at least as many new events before its owner recovers. With a higher version, the rows are no evidence.

@@ -9,9 +9,13 @@
  * checkpoints any number of times. The timeout of reads is left out, and input-truncation.pml has
  * the evidence in cursors.
  *
+ * A third owner, of a view without a sink, fails with each election. It answers no read while the topic
+ * has a row that covers lost events, which it may have served too.
+ *
  * Each line gives a size, then the rules whose removal must make an assertion fail at that size:
  * CHECK ELECTION_COUNT=2 SURVIVOR_EXCUSES_CHECK SOURCE_IGNORES_UNFINISHED_CHECK NO_POSITION_CHECK
  * CHECK ELECTION_COUNT=2 LEADER_STORED_BEFORE_CHECK SCAN_FROM_TOPIC_END READ_BEFORE_CHECK
+ * CHECK ELECTION_COUNT=2 WAIT_FOR_OWN_SINKS_ONLY
  */
 
 #define LOG_SIZE 3
@@ -24,6 +28,9 @@ byte rowCount, rowCursor[TOPIC_SIZE], rowEpoch[TOPIC_SIZE];
 bool isOwnerRunning = true, isRecovered = true, isChecking;
 byte cursor, cursorEpoch, savedCursor, savedEpoch, confirmedCount, savedConfirmedCount;
 
+/* Whether the owner without a sink answers reads. */
+bool isOtherViewReadable = true;
+
 /* The source's TruncationEvidence. */
 bool isSourceRunning = true, isFinal = true;
 byte savedCheckedEpoch;
@@ -32,6 +39,7 @@ byte savedCheckedEpoch;
 #define isContained(offset, epoch) (offset <= endOffset && epochBefore(offset) == epoch)
 #define coversRow(row) \
   (row >= rowCount || (rowCursor[row] <= cursor && isContained(rowCursor[row], rowEpoch[row])))
+#define isRowIntact(row) (row >= rowCount || isContained(rowCursor[row], rowEpoch[row]))
 #define coversTopic (coversRow(0) && coversRow(1) && coversRow(2))
 
 #ifdef SCAN_FROM_TOPIC_END
@@ -79,6 +87,17 @@ end:
            isOwnerRunning && isRecovered;
        assert(coversTopic) /* P2 */
      }
+  :: d_step { /* A frame for the owner without a sink. */
+#ifndef WAIT_FOR_OWN_SINKS_ONLY
+       isFinal &&
+#endif
+           isSourceRunning;
+       isOtherViewReadable = true
+     }
+  :: d_step { /* A read of that owner. */
+       isOtherViewReadable;
+       assert(isRowIntact(0) && isRowIntact(1) && isRowIntact(2)) /* P2 */
+     }
   :: d_step { /* A status of the owner. */
 #ifndef SOURCE_IGNORES_UNFINISHED_CHECK
        !isChecking &&
@@ -115,7 +134,7 @@ end:
   :: atomic { /* An election. */
        leaderEpoch < ELECTION_COUNT && !isSourceRunning && !isOwnerRunning;
        select(keptCount : 0 .. endOffset);
-       d_step { leaderEpoch++; endOffset = keptCount; keptCount = 0 }
+       d_step { leaderEpoch++; endOffset = keptCount; keptCount = 0; isOtherViewReadable = false }
      }
   od
 }

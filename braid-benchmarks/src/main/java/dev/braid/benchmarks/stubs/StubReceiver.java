@@ -116,6 +116,7 @@ final class StubReceiver {
               /* isRecovering= */ false,
               /* mayBeTruncated= */ false,
               /* isCheckingVersions= */ false,
+              /* hasCheckProgress= */ false,
               /* isRestoring= */ false,
               /* slotPosition= */ null));
     }

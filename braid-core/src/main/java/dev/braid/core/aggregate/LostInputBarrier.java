@@ -6,6 +6,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.VersionQuery;
 import dev.braid.core.channel.VersionReply;
 import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayList;
@@ -15,7 +16,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Withholds a recovered owner's rows from reads while a result topic may show, or has shown, that
- * they lack published events (R7). After a truncation, that topic can be the only evidence.
+ * they lack published events (R7). After a truncation, that topic can be the only evidence. It may
+ * be the topic of another owner or view, so an owner waits for the version checks of all owners.
  */
 final class LostInputBarrier {
   /** Without this limit, a sink that is down would keep its owners from recovering. */
@@ -82,6 +84,7 @@ final class LostInputBarrier {
     }
     if (!lowerVersionFlags.isEmpty()) {
       // The timeout is for a sink that is down, so it starts again.
+      deltas.sendCheckProgress();
       deadlineNanos = Clock.NEVER;
       context.sendMessage(
           message.origin(),
@@ -100,13 +103,19 @@ final class LostInputBarrier {
         deltas.hasRecoveredWithAllOwners()
             ? SINK_TIMEOUT_NANOS
             : PARTIAL_FAILURE_SINK_TIMEOUT_NANOS;
+    if (deltas.pollCheckProgress()) {
+      deadlineNanos = Clock.NEVER;
+    }
+    boolean areChecksPassed =
+        Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed)
+            && (deltas.haveAllOwnersPassedVersionCheck() || !hasSink(/* isInOwnGroup= */ true));
     deadlineNanos =
-        deltas.mayFollowUncleanElection()
+        deltas.mayFollowUncleanElection() && !areChecksPassed
             ? Clock.NEVER
             : Math.min(deadlineNanos, nowNanos + timeoutNanos);
+    // No source reports on the owners of another group, so their sinks get the whole timeout.
     isComparisonOver =
-        nowNanos >= deadlineNanos
-            || Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed);
+        nowNanos >= deadlineNanos || (areChecksPassed && !hasSink(/* isInOwnGroup= */ false));
     return isComparisonOver ? nowNanos : deadlineNanos;
   }
 
@@ -117,6 +126,16 @@ final class LostInputBarrier {
   boolean permitsReads() {
     boolean mayLackEvents = hasStartedAfterLoss || deltas.hasRecoveredAfterLeaderChange();
     return !mayLackEvents || !(isWaitingForSinks() || hasSinkFoundLoss());
+  }
+
+  /**
+   * Returns whether the job has a sink whose view shares, or does not share, this owner's sources.
+   */
+  private boolean hasSink(boolean isInOwnGroup) {
+    JobTopology topology = context.getTopology();
+    int ownGroup = topology.findGroup(context.getId().stage());
+    return topology.plan().sinks().stream()
+        .anyMatch(sink -> (topology.findGroup(sink.view()) == ownGroup) == isInOwnGroup);
   }
 
   private boolean hasSinkFoundLoss() {

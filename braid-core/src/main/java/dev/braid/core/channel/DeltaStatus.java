@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     cursors exclude a truncation
  * @param isCheckingVersions whether a sink has yet to confirm the receiver's snapshot that began
  *     with {@link RowFrame#needsVersionCheck}
+ * @param hasCheckProgress whether that check has advanced since the receiver's previous status
  * @param isRestoring whether the receiver replays from its backup, and so yields to recoveries
  */
 public record DeltaStatus(
@@ -35,6 +36,7 @@ public record DeltaStatus(
     boolean isRecovering,
     boolean mayBeTruncated,
     boolean isCheckingVersions,
+    boolean hasCheckProgress,
     boolean isRestoring,
     @Nullable InputPosition slotPosition)
     implements Payload {
@@ -47,6 +49,7 @@ public record DeltaStatus(
 
   private static final int CHECKING_VERSIONS_FLAG = 4;
   private static final int SLOT_POSITION_FLAG = 8;
+  private static final int CHECK_PROGRESS_FLAG = 16;
 
   public static DeltaStatus readFrom(ByteReader reader) {
     Subscription subscription = Subscription.readFrom(reader);
@@ -69,6 +72,7 @@ public record DeltaStatus(
         isRecovering,
         mayBeTruncated,
         (flags & CHECKING_VERSIONS_FLAG) != 0,
+        (flags & CHECK_PROGRESS_FLAG) != 0,
         (flags & RESTORING_FLAG) != 0,
         (flags & SLOT_POSITION_FLAG) != 0 ? InputPosition.readFrom(reader) : null);
   }
@@ -98,6 +102,7 @@ public record DeltaStatus(
         (isRestoring ? RESTORING_FLAG : 0)
             | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0)
             | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0)
+            | (hasCheckProgress ? CHECK_PROGRESS_FLAG : 0)
             | (slotPosition != null ? SLOT_POSITION_FLAG : 0));
     if (hasPendingBackup) {
       writer.writeVarLong(pendingBackupCursor);

@@ -22,6 +22,7 @@ import java.util.Map;
  * @param hasBacklog whether the source lags by more than the backlog threshold
  * @param silentPartialTasks while a truncation is possible, the partial tasks whose cursors the
  *     source has not checked
+ * @param checkProgressCount the number of statuses with {@link DeltaStatus#hasCheckProgress}
  * @param replayNumber zero from the source task, and otherwise the number of the replay task within
  *     the source's epoch
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
@@ -35,6 +36,7 @@ public record SourceProgress(
     boolean hasBacklog,
     TruncationStatus truncation,
     List<TaskId> silentPartialTasks,
+    int checkProgressCount,
     int replayNumber,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
@@ -50,6 +52,7 @@ public record SourceProgress(
         reader.readBoolean(),
         FieldCodec.readEnum(reader, TruncationStatus.class),
         FieldCodec.readList(reader, input -> TaskId.unpack(input.readVarInt())),
+        reader.readVarInt(),
         reader.readVarInt(),
         readEventTimes(reader));
   }
@@ -70,6 +73,7 @@ public record SourceProgress(
     FieldCodec.writeEnum(writer, truncation);
     FieldCodec.writeList(
         writer, silentPartialTasks, (output, task) -> output.writeVarLong(task.pack()));
+    writer.writeVarLong(checkProgressCount);
     writer.writeVarLong(replayNumber);
     eventTimes.forEach(
         (view, time) -> {

@@ -92,6 +92,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final BitSet uncheckedPartitions = new BitSet(0);
   private final BitSet partitionsAwaitingCredit = new BitSet();
   private final BitSet partitionsWithNewLeader = new BitSet(0);
+
+  /**
+   * The {@link SourceProgress#checkProgressCount} of each of {@link #partitionsWithNewLeader} whose
+   * source still waits for some owner's version check.
+   */
+  private final Int2IntMap checkProgressCounts = new Int2IntOpenHashMap(0);
+
   private final AppliedPositions appliedPositions = new AppliedPositions();
 
   /** By partition, the input of an owner's slots that its cursor has yet to reach. */
@@ -121,6 +128,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private long nextRecoveryStatusNanos;
   private boolean hasRecoveredWithAllOwners;
   private boolean hasPassedVersionCheck;
+  private boolean hasOwnCheckProgress;
+  private boolean hasReportedCheckProgress;
   private boolean mayFollowUncleanElection;
 
   /**
@@ -244,7 +253,34 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   /** Declares that no result topic shows a truncation that such a head may follow. */
   public void recordVersionCheck() {
-    hasPassedVersionCheck = true;
+    if (!hasPassedVersionCheck) {
+      hasPassedVersionCheck = true;
+      partitionsWithNewLeader.stream().forEach(subscriptions::sendStatus);
+    }
+  }
+
+  /** Tells the other owners, through one source, that this owner's version check has advanced. */
+  public void sendCheckProgress() {
+    int partition = checkProgressCounts.keySet().intStream().min().orElse(-1);
+    if (partition >= 0) {
+      hasOwnCheckProgress = true;
+      subscriptions.sendStatus(partition);
+      hasOwnCheckProgress = false;
+    }
+  }
+
+  /** Returns whether a source has reported progress of a version check since the previous call. */
+  public boolean pollCheckProgress() {
+    boolean hasProgress = hasReportedCheckProgress;
+    hasReportedCheckProgress = false;
+    return hasProgress;
+  }
+
+  /**
+   * Returns whether the sources of those heads know that all their owners have passed the check.
+   */
+  public boolean haveAllOwnersPassedVersionCheck() {
+    return checkProgressCounts.isEmpty();
   }
 
   /** Returns whether that head's topic permits unclean elections. */
@@ -468,6 +504,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         isRecovering(partition),
         uncheckedPartitions.get(partition),
         hasRecoveredAfterLeaderChange() && !hasPassedVersionCheck,
+        hasOwnCheckProgress,
         isRecovering(partition) && isRestoring,
         slotPositions.get(partition));
   }
@@ -580,9 +617,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     long cursor = cursors.get(partition);
     if (progress.truncation().requiresVersionCheck() && isRecovering(partition)) {
       partitionsWithNewLeader.set(partition);
+      checkProgressCounts.putIfAbsent(partition, 0);
       hasRecoveredWithAllOwners |= progress.truncation().isPossible();
       mayFollowUncleanElection |=
           progress.truncation() == TruncationStatus.POSSIBLE_BY_UNCLEAN_ELECTION;
+    }
+    if (!checkProgressCounts.isEmpty()) {
+      recordCheckProgress(partition, progress);
     }
     boolean isTruncationExcluded = progress.truncation().isExcludedByCursors();
     if (isTruncationExcluded || isRecovering(partition)) {
@@ -611,6 +652,15 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     if (inputProgress != null && completeThroughMillis[partition] != previousMillis) {
       EventTime time = Objects.requireNonNull(progress.eventTimes().get(viewName));
       inputProgress.recordReport(partition, time, completeThroughMillis, context.getNanos());
+    }
+  }
+
+  private void recordCheckProgress(int partition, SourceProgress progress) {
+    if (progress.truncation() == TruncationStatus.EXCLUDED) {
+      checkProgressCounts.remove(partition);
+    } else if (checkProgressCounts.containsKey(partition)) {
+      int previousCount = checkProgressCounts.put(partition, progress.checkProgressCount());
+      hasReportedCheckProgress |= progress.checkProgressCount() > previousCount;
     }
   }
 

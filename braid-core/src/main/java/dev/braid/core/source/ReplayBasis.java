@@ -36,6 +36,7 @@ public record ReplayBasis(
             TruncationStatus.CHECKING,
             List.of(),
             0,
+            0,
             Map.of()),
         UNKNOWN_TRIM_OFFSET,
         HotSetHistory.createEmpty(),

@@ -251,6 +251,7 @@ public final class ReplayTask implements Backfill.Listener {
         /* hasBacklog= */ false,
         evidence.getStatus(),
         evidence.listSilentPartialTasks(),
+        evidence.getCheckProgressCount(),
         replayNumber,
         last.eventTimes());
   }

@@ -733,6 +733,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         getStableOffset() - reader.getPosition() > context.getSettings().backlogThresholdOffsets(),
         exactHead.isPresent() ? evidence.getStatusForExactHead() : evidence.getStatus(),
         exactHead.isPresent() ? List.of() : evidence.listSilentPartialTasks(),
+        evidence.getCheckProgressCount(),
         /* replayNumber= */ 0,
         clocks.describeTimes(mark));
   }

@@ -43,6 +43,7 @@ final class TruncationEvidence {
   private long cursorDeadlineNanos = Clock.NEVER;
   private boolean permitsUncleanElection;
   private int checkedLeaderEpoch;
+  private int checkProgressCount;
   private TruncationStatus status;
 
   TruncationEvidence(TaskContext context, int checkedLeaderEpoch, TruncationStatus knownStatus) {
@@ -74,6 +75,11 @@ final class TruncationEvidence {
       }
     }
     return tasks;
+  }
+
+  /** Returns a number that rises while any owner's version check advances. */
+  int getCheckProgressCount() {
+    return isFinal() ? 0 : checkProgressCount;
   }
 
   TruncationCheck getHighestCursor() {
@@ -120,6 +126,7 @@ final class TruncationEvidence {
     if (report.subscription().senderEpoch() != context.getEpoch()) {
       return;
     }
+    checkProgressCount += report.hasCheckProgress() ? 1 : 0;
     for (int receiver : index.listCoveredReceivers(context.getTopology().parallelism(), header)) {
       knownReceivers.set(receiver);
       if (!report.isRecovering()) {

@@ -25,7 +25,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0703613a3102010780060c280512040100010181d8040200060800090a0a06016b020081d8040500080f0506");
+            "0803613a3102010780060d280512040100010181d804030200060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -47,6 +47,7 @@ class PacketFormatTest {
                 false,
                 TruncationStatus.POSSIBLE,
                 List.of(SECOND_TARGET),
+                3,
                 2,
                 Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
@@ -119,6 +120,7 @@ class PacketFormatTest {
                     false,
                     TruncationStatus.POSSIBLE,
                     List.of(SECOND_TARGET),
+                    3,
                     2,
                     Map.of())
                 .encode());
