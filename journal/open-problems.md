@@ -230,15 +230,12 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - An idle worker takes about 0.04 cores, where the goal is 0.02. Its heartbeats, probes and notices each wake it, and [no compiler setting](thin-worker.md#compilation-no-default-changed) is a safe default.
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
 - **A small cluster takes [52% more CPU time](cost-since-release-0-4-1.md) for live input than release 0.4.1,** and a kill's worst row is 80 ms later. The cause is not known, and the figures in `docs/performance.md` precede it.
-- A coordinator's failover has not been measured [among 2,000 stubs](cost-since-release-0-4-1.md#2000-stub-workers) on enough cores.
-- A coordinator has one network thread. On virtual machines, 2,000 workers would take [an estimated 50 to 93%](control-budgets.md#heartbeats-and-rounds) of it.
-- While the store takes seconds for a write of `cluster/state`, all coordinators write at once, and may delay each other.
-- A control step of over 1 s [stops grants](control-budgets.md#long-steps-still-end-the-grants).
+- A coordinator's failover was measured [among 2,000 stubs](coordinator-shards.md#figures) without input, so its effect on events is not. After a pause, all workers reconnect, and a network thread reaches 59% for a second.
+- With 2,000 workers a coordinator's machine carries [25,000 small packets a second](coordinator-shards.md#what-remains), which has not run through a tunnel.
+- The first [slow write](slow-state-writes.md) of `cluster/state` can still have six attempts. A recovery waits for a pending write of checkpoint records, and then for its own.
+- A control step of over 1.85 s can [stop grants](slow-state-writes.md#long-steps), and one of over 1 s does while the store does not answer.
 - With 2,000 workers, the first status and an overview that is not cached take 200 to 380 ms. `braid backup` still sends each worker a request for every poll.
-- Nothing limits the bytes of the snapshots that a coordinator sends when thousands of workers ask at once.
-- `SessionHealth` takes 320 ms between heartbeats for a gap, and 600 ms for outdated, also where they are 250 ms apart.
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
-- Writes of the cluster state took 5 to 25 s [on 272 workers](saturated-clusters.md#on-272-real-workers), and recoveries waited for them. All three coordinators were then writing, perhaps behind one lock of MinIO.
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
