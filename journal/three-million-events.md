@@ -51,3 +51,8 @@ It ran on 1c1f2767, and cost 136 core-hours. **It ended without a report, becaus
 
 I had taken more servers for more capacity. S3 partitions by prefix, and a request touches one partition. So `scale-run` now starts independent servers, and a router on each machine hashes the task's directory.
 The cluster state has a server of its own. That is kinder to Braid than one S3 prefix would be, and the request rate must be compared with S3's limits separately.
+
+## The third run: the store alone
+
+Do independent servers carry the seeding, the start, several rounds of checkpoints and the recoveries of 40,000 tasks, and does the driver's report work at that size? The event rate does not matter for that.
+So this run has 300,000 events/s, 262 workers and the full store, on 59 machines with 284 cores.

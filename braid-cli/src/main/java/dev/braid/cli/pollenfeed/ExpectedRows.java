@@ -3,15 +3,21 @@ package dev.braid.cli.pollenfeed;
 import dev.braid.cli.load.Event;
 import dev.braid.cli.load.EventType;
 import dev.braid.cli.load.IdentifierFormat;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** The rows that both views must have after a given input. */
 public final class ExpectedRows {
+  private static final int CHUNK_SIZE = 1 << 18;
+
+  /** The threads for each view. Each key has one, so rows need no lock. */
+  private static final int SHARD_COUNT = 4;
+
   private final IdentifierFormat identifiers;
   private final Map<View, RowArray> rowsByView = new EnumMap<>(View.class);
   private final Map<View, Long> removedEventCounts = new EnumMap<>(View.class);
@@ -27,18 +33,28 @@ public final class ExpectedRows {
 
   /** Adds the events with indexes from 0 to {@code count - 1}. */
   public void countEvents(LongFunction<Event> events, long count) {
-    Arrays.stream(View.values())
-        .parallel()
-        .forEach(
-            view -> {
-              RowArray rows = getRows(view);
-              for (long index = 0; index < count; index++) {
-                Event event = events.apply(index);
-                int key = view.getKey(event);
-                rows.setRow(key, addEvent(rows.getRow(key), event));
-              }
-            });
+    View[] views = View.values();
+    for (long index = 0; index < count; index += CHUNK_SIZE) {
+      Event[] chunk =
+          LongStream.range(index, Math.min(count, index + CHUNK_SIZE))
+              .parallel()
+              .mapToObj(events)
+              .toArray(Event[]::new);
+      IntStream.range(0, views.length * SHARD_COUNT)
+          .parallel()
+          .forEach(part -> countShard(chunk, views[part / SHARD_COUNT], part % SHARD_COUNT));
+    }
     eventCount += count;
+  }
+
+  private void countShard(Event[] events, View view, int shard) {
+    RowArray rows = getRows(view);
+    for (Event event : events) {
+      int key = view.getKey(event);
+      if (key % SHARD_COUNT == shard) {
+        rows.setRow(key, addEvent(rows.getRow(key), event));
+      }
+    }
   }
 
   /** Expects no row for the keys of {@code view} that do not match {@code isRetained}. */
