@@ -7,7 +7,7 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix left to try.
 
-- A restore of Kafka's whole data [reuses leader epochs](independent-tests.md#findings), which hides a loss of input. A checksum of the last batch in a source's checkpoint would reveal it.
+- Only a source's checkpoint has a checksum that reveals [reused leader epochs](reused-leader-epochs.md#what-remains). Cursors and result positions have none.
 - The owners of an added view [get no signal](input-truncation.md#evidence-in-another-owners-topic) from the version checks of the other views, and wait for a fixed time. They also ignore a truncation that only the other views' sources have found.
 - The cost of the [input positions](input-truncation.md#input-positions-in-each-transaction) has not been measured, and no model covers their compaction or the positions of slots.
 - Another program's record in a result topic can stop a sink after an election, with a message that blames a loss of input.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
@@ -28,19 +29,35 @@ final class CheckedReader implements AutoCloseable {
     this.nextOffset = offset;
   }
 
+  /** Opens a reader at the offset after {@code lastBatch}. */
+  CheckedReader(InputPartition partition, BatchChecksum lastBatch) {
+    this.nextOffset = lastBatch.lastOffset() + 1;
+    this.reader =
+        partition.openReader(
+            nextOffset, lastBatch.leaderEpoch(), lastBatch, notifications::release);
+  }
+
+  BatchChecksum getLastChecksum() {
+    return reader.getLastChecksum();
+  }
+
   /** Reads until {@code endOffset} is reached, and returns all values since the start. */
   List<String> readThrough(long endOffset) throws InterruptedException {
     while (nextOffset < endOffset) {
       RecordBatch batch = reader.pollBatch();
       if (batch == null) {
-        assertThat(notifications.tryAcquire(KafkaFixture.TIMEOUT.toSeconds(), SECONDS))
-            .as("a notification at offset %d", nextOffset)
-            .isTrue();
+        waitForNotification();
       } else {
         addBatch(batch);
       }
     }
     return values;
+  }
+
+  void waitForNotification() throws InterruptedException {
+    assertThat(notifications.tryAcquire(KafkaFixture.TIMEOUT.toSeconds(), SECONDS))
+        .as("a notification at offset %d", nextOffset)
+        .isTrue();
   }
 
   void releaseBatch() {

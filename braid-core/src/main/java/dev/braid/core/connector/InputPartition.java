@@ -15,6 +15,16 @@ public interface InputPartition {
    */
   RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable);
 
+  /**
+   * Like {@link #openReader(long, int, Runnable)}. The reader also fails, before it returns any
+   * record, if the partition has another batch in place of {@code lastBatch}, which precedes {@code
+   * offset}. A connector whose leader epochs are never reused ignores it.
+   */
+  default RecordReader openReader(
+      long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
+    return openReader(offset, lastLeaderEpoch, onAvailable);
+  }
+
   /** Opens a reader that does not check the records before {@code offset}. */
   default RecordReader openReader(long offset, Runnable onAvailable) {
     return openReader(offset, RecordBatch.UNKNOWN_LEADER_EPOCH, onAvailable);

@@ -19,6 +19,14 @@ public interface RecordReader {
    */
   default void releaseBatch() {}
 
+  /**
+   * Returns the checksum of a Kafka batch at or shortly before the end of the last polled batch. A
+   * reader that withholds records may return one beyond it.
+   */
+  default BatchChecksum getLastChecksum() {
+    return BatchChecksum.NONE;
+  }
+
   /** Returns why the reader's fetches are failing, or null if the last one has succeeded. */
   default @Nullable InputStall findStall() {
     return null;

@@ -2,6 +2,7 @@ package dev.braid.core.metadata;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.core.channel.ExpiryBackup;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.ResultPosition;
@@ -72,6 +73,7 @@ final class LegacyMetadataReader {
         rejections,
         leaderEpochs,
         version >= 5 ? reader.readVarInt() : RecordBatch.UNKNOWN_LEADER_EPOCH,
+        BatchChecksum.NONE,
         clocks);
   }
 

@@ -1,6 +1,7 @@
 package dev.braid.core.metadata;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.FieldCodec;
@@ -13,6 +14,7 @@ import java.util.List;
  *
  * @param checkedLeaderEpoch the leader epoch that the source has checked for a truncation, or
  *     {@link RecordBatch#UNKNOWN_LEADER_EPOCH}
+ * @param lastBatch a Kafka batch shortly before the position, or {@link BatchChecksum#NONE}
  * @param clocks one for each view of the source's group that has a retention
  */
 public record SourceMetadata(
@@ -21,6 +23,7 @@ public record SourceMetadata(
     StoredRejections rejections,
     StoredLeaderEpochs leaderEpochs,
     int checkedLeaderEpoch,
+    BatchChecksum lastBatch,
     List<StoredClock> clocks)
     implements TaskMetadata {
   /** {@code group} is the result of {@link JobTopology#selectGroup}. */
@@ -35,6 +38,7 @@ public record SourceMetadata(
         StoredRejections.createEmpty(viewCount),
         StoredLeaderEpochs.EMPTY,
         RecordBatch.UNKNOWN_LEADER_EPOCH,
+        BatchChecksum.NONE,
         Collections.nCopies(countClocks(group), StoredClock.INITIAL));
   }
 
@@ -51,6 +55,9 @@ public record SourceMetadata(
             Section.REJECTIONS, reader -> StoredRejections.readFrom(reader, partition)),
         sections.readSection(Section.LEADER_EPOCHS, StoredLeaderEpochs::readFrom),
         sections.readSection(Section.CHECKED_LEADER_EPOCH, ByteReader::readInt),
+        sections
+            .readOptionalSection(Section.LAST_BATCH, BatchChecksum::readFrom)
+            .orElse(BatchChecksum.NONE),
         sections.readSection(
             Section.PARTITION_CLOCKS,
             reader -> FieldCodec.readList(reader, StoredClock::readFrom)));
@@ -63,6 +70,9 @@ public record SourceMetadata(
     sections.writeSection(Section.LEADER_EPOCHS, leaderEpochs::writeTo);
     sections.writeSection(
         Section.CHECKED_LEADER_EPOCH, writer -> writer.writeInt(checkedLeaderEpoch));
+    if (!lastBatch.isNone()) {
+      sections.writeSection(Section.LAST_BATCH, lastBatch::writeTo);
+    }
     sections.writeSection(
         Section.PARTITION_CLOCKS,
         writer -> FieldCodec.writeList(writer, clocks, (target, clock) -> clock.writeTo(target)));

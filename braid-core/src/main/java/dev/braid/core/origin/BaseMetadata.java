@@ -91,6 +91,7 @@ public final class BaseMetadata {
         source.rejections(),
         source.leaderEpochs(),
         source.checkedLeaderEpoch(),
+        source.lastBatch(),
         source.clocks());
   }
 

@@ -2,6 +2,7 @@ package dev.braid.core.origin;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
@@ -167,8 +168,12 @@ final class BaseSummary {
     losses.addAll(listDiscardedWindows());
     origin.findings().stream()
         .filter(finding -> finding.kind() != Diagnosis.Kind.UNREADABLE)
+        // These findings do not tell at which offset the loss begins.
+        .filter(
+            finding ->
+                finding.task().kind() != TaskKind.SOURCE
+                    || BatchChecksum.isMismatch(finding.kind(), finding.lastRead()))
         .map(JobOrigin.Finding::task)
-        .filter(task -> task.kind() != TaskKind.SOURCE)
         .findFirst()
         .ifPresent(
             task ->

@@ -1,6 +1,7 @@
 package dev.braid.core.schema;
 
 import dev.braid.core.avro.WriterSchemas;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
@@ -51,6 +52,11 @@ final class ResolvingReader implements RecordReader {
     if (pending == null) {
       reader.releaseBatch();
     }
+  }
+
+  @Override
+  public BatchChecksum getLastChecksum() {
+    return reader.getLastChecksum();
   }
 
   @Override

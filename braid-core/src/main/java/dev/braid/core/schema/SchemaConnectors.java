@@ -1,6 +1,7 @@
 package dev.braid.core.schema;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
@@ -83,8 +84,16 @@ public final class SchemaConnectors implements Connectors {
 
     @Override
     public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+      return openReader(offset, lastLeaderEpoch, BatchChecksum.NONE, onAvailable);
+    }
+
+    @Override
+    public RecordReader openReader(
+        long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
       return new ResolvingReader(
-          input.openReader(offset, lastLeaderEpoch, onAvailable), shared.resolver, onAvailable);
+          input.openReader(offset, lastLeaderEpoch, lastBatch, onAvailable),
+          shared.resolver,
+          onAvailable);
     }
 
     @Override

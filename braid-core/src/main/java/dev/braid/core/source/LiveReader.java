@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.PartitionRules;
@@ -65,6 +66,11 @@ final class LiveReader {
   /** Returns the first offset that has not been read. */
   long getPosition() {
     return builder == null ? sender.getEndOffset() : builder.getPosition();
+  }
+
+  /** See {@link RecordWindow#getPassedChecksum}. */
+  BatchChecksum getPassedChecksum() {
+    return window.getPassedChecksum();
   }
 
   long getRecordCount() {

@@ -1,6 +1,7 @@
 package dev.braid.core.source;
 
 import dev.braid.base.memory.PoolAccount;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import java.util.ArrayDeque;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * memory.
  */
 final class RecordWindow {
-  private record Entry(RecordBatch batch, long memoryBytes) {}
+  private record Entry(RecordBatch batch, long memoryBytes, BatchChecksum checksum) {}
 
   private final RecordReader reader;
   private final LeaderEpochHistory leaderEpochs;
@@ -22,6 +23,7 @@ final class RecordWindow {
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
   private long endOffset;
   private boolean isReadingAhead;
+  private BatchChecksum passedChecksum = BatchChecksum.NONE;
 
   /** {@code reader} starts at {@code offset}. */
   RecordWindow(
@@ -30,6 +32,11 @@ final class RecordWindow {
     this.reader = reader;
     this.leaderEpochs = leaderEpochs;
     this.endOffset = offset;
+  }
+
+  /** Returns the checksum of a Kafka batch shortly before the source's position, if it has one. */
+  BatchChecksum getPassedChecksum() {
+    return passedChecksum;
   }
 
   long getEndOffset() {
@@ -47,8 +54,11 @@ final class RecordWindow {
 
   void discardBatchesBefore(long position) {
     while (!entries.isEmpty() && entries.getFirst().batch().toOffset() <= position) {
-      long memoryBytes = entries.removeFirst().memoryBytes();
-      memory.addBytes(isReadingAhead ? -memoryBytes : 0);
+      Entry passed = entries.removeFirst();
+      memory.addBytes(isReadingAhead ? -passed.memoryBytes() : 0);
+      if (!passed.checksum().isNone() && passed.checksum().lastOffset() < position) {
+        passedChecksum = passed.checksum();
+      }
       if (entries.isEmpty()) {
         isReadingAhead = false;
         reader.releaseBatch();
@@ -63,7 +73,10 @@ final class RecordWindow {
       leaderEpochs.appendBatch(batch);
       Entry previous = entries.peekLast();
       Entry entry =
-          new Entry(batch, batch.computeMemoryBytes(previous == null ? null : previous.batch()));
+          new Entry(
+              batch,
+              batch.computeMemoryBytes(previous == null ? null : previous.batch()),
+              reader.getLastChecksum());
       if (previous != null) {
         memory.addBytes(entry.memoryBytes() + (isReadingAhead ? 0 : previous.memoryBytes()));
         isReadingAhead = true;

@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
@@ -35,7 +36,19 @@ public final class RepairedPartition implements InputPartition {
 
   @Override
   public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
-    return new Reader(offset, lastLeaderEpoch, onAvailable);
+    return openReader(offset, lastLeaderEpoch, BatchChecksum.NONE, onAvailable);
+  }
+
+  /** A batch before the end of a gap may be among the records whose loss was accepted. */
+  @Override
+  public RecordReader openReader(
+      long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
+    long lastOffset = lastBatch.lastOffset();
+    BatchChecksum kafkaBatch =
+        gaps.listGaps().stream().anyMatch(gap -> lastOffset < gap.toOffset())
+            ? BatchChecksum.NONE
+            : lastBatch.withLastOffset(JobOffsets.toKafkaOffset(lastOffset));
+    return new Reader(offset, lastLeaderEpoch, kafkaBatch, onAvailable);
   }
 
   @Override
@@ -70,11 +83,13 @@ public final class RepairedPartition implements InputPartition {
 
   private final class Reader implements RecordReader {
     private final Runnable onAvailable;
+    private final BatchChecksum kafkaBatch;
     private @Nullable RecordReader kafkaReader;
     private long nextOffset;
     private int lastLeaderEpoch;
 
-    Reader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+    Reader(long offset, int lastLeaderEpoch, BatchChecksum kafkaBatch, Runnable onAvailable) {
+      this.kafkaBatch = kafkaBatch;
       this.nextOffset = offset;
       this.lastLeaderEpoch = lastLeaderEpoch;
       this.onAvailable = onAvailable;
@@ -96,6 +111,14 @@ public final class RepairedPartition implements InputPartition {
       if (kafkaReader != null) {
         kafkaReader.releaseBatch();
       }
+    }
+
+    @Override
+    public BatchChecksum getLastChecksum() {
+      BatchChecksum checksum =
+          kafkaReader == null ? BatchChecksum.NONE : kafkaReader.getLastChecksum();
+      long shift = nextOffset - JobOffsets.toKafkaOffset(nextOffset);
+      return checksum.isNone() ? checksum : checksum.withLastOffset(checksum.lastOffset() + shift);
     }
 
     @Override
@@ -129,7 +152,7 @@ public final class RepairedPartition implements InputPartition {
       long kafkaOffset = JobOffsets.toKafkaOffset(nextOffset);
       long shift = nextOffset - kafkaOffset;
       if (kafkaReader == null) {
-        kafkaReader = input.openReader(kafkaOffset, lastLeaderEpoch, onAvailable);
+        kafkaReader = input.openReader(kafkaOffset, lastLeaderEpoch, kafkaBatch, onAvailable);
       }
       try {
         RecordBatch batch = kafkaReader.pollBatch();
@@ -138,7 +161,8 @@ public final class RepairedPartition implements InputPartition {
         Diagnosis diagnosis = failure.getDiagnosis();
         throw failure.withDiagnosis(
             Diagnosis.ofRange(
-                diagnosis.kind(), diagnosis.fromOffset() + shift, diagnosis.toOffset() + shift));
+                    diagnosis.kind(), diagnosis.fromOffset() + shift, diagnosis.toOffset() + shift)
+                .withLastRead(diagnosis.lastRead()));
       }
     }
 

@@ -10,6 +10,7 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.TruncationStatus;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -96,6 +97,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private @Nullable InputHalt halt;
 
   private int capturedLeaderEpoch;
+  private BatchChecksum capturedChecksum;
   private long truncationCheckCount;
   private boolean isCurrent;
 
@@ -157,8 +159,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.receivers = new Receivers(context, leaderEpochs);
     this.input =
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
+    this.capturedChecksum = metadata.lastBatch();
     RecordReader records =
-        input.openReader(position, leaderEpochs.findEpochBefore(position), context::requestStep);
+        input.openReader(
+            position,
+            leaderEpochs.findEpochBefore(position),
+            capturedChecksum,
+            context::requestStep);
     this.monitor =
         new PartitionMonitor(context, input, clocks, leaderEpochs, gaps, this::handleOffsets);
     this.health = new InputHealth(context, monitor, records);
@@ -428,6 +435,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     if (evidence.getCheckedLeaderEpoch() != capturedLeaderEpoch) {
       return Urgency.BY_VOLUME;
     }
+    // Kafka can reuse only a leader epoch above 0, and only a batch of that epoch reveals it.
+    if (reader.getPassedChecksum().leaderEpoch() > Math.max(0, capturedChecksum.leaderEpoch())) {
+      return Urgency.BY_VOLUME;
+    }
     return isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
@@ -442,6 +453,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
                 position, computeHead(position), getStableOffset(), context.getNanos());
     leaderEpochs.discardBefore(sender.getTrimOffset());
     capturedLeaderEpoch = evidence.getCheckedLeaderEpoch();
+    if (!reader.getPassedChecksum().isNone()) {
+      capturedChecksum = reader.getPassedChecksum();
+    }
     return new SourceMetadata(
         new SourceOffsets(
             position, sender.getTrimOffset(), confirmed.position(), confirmed.trimBlock(), limit),
@@ -449,6 +463,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         observer.getRejections().captureState(),
         leaderEpochs.captureState(),
         capturedLeaderEpoch,
+        capturedChecksum,
         clocks.captureState());
   }
 
@@ -504,7 +519,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     }
     boolean mayHaveReplacements =
         loss.isTruncation() && !evidence.isExcluded() && !monitor.hasUncheckedLoss();
-    boolean isServing = sender.isConsistent() && !mayHaveReplacements;
+    // After a reused leader epoch, a backfill could not tell replacements from the lost records.
+    boolean isServing =
+        sender.isConsistent() && !mayHaveReplacements && !BatchChecksum.isMismatch(loss);
     long lastOffset = reader.isConsistent() ? reader.getPosition() : sender.getEndOffset();
     long sentOffset = Math.max(replayedOffset, isServing ? lastOffset : receivers.getSentOffset());
     return new InputHalt(context, loss, sentOffset, earlierHead, isServing);

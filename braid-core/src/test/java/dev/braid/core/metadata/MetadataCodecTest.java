@@ -7,6 +7,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.InputPosition;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
@@ -91,6 +92,7 @@ class MetadataCodecTest {
             List.of(new TaskStatistics.RejectedRecord(0, 14, "reason"))),
         new StoredLeaderEpochs(15, List.of(new StoredLeaderEpochs.Range(16, -1))),
         17,
+        new BatchChecksum(20, 21, -22),
         List.of(new StoredClock(-18, new long[] {19})));
   }
 

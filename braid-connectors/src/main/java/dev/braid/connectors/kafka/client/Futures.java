@@ -87,6 +87,12 @@ public final class Futures {
   /** Throws Kafka's exception for {@code errorCode}, with {@code subject} in its message. */
   public static void checkErrorCode(short errorCode, Object subject) {
     Errors error = Errors.forCode(errorCode);
+    if (error == Errors.UNKNOWN_LEADER_EPOCH) {
+      throw error.exception(
+          ("Kafka answered %s for %s: the leader epoch is lower than before. If that lasts, Kafka was"
+                  + " restored from an older copy, and may have lost records")
+              .formatted(error, subject));
+    }
     if (error != Errors.NONE) {
       throw error.exception(
           "Kafka answered %s for %s: %s".formatted(error, subject, error.message()));

@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.BatchChecksum;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.utils.Utils;
  * @param batches the committed data batches; the first may start before {@code fromOffset}
  * @param sizeBytes the memory that the batches retain, and that their decompressor needs
  * @param lastLeaderEpoch the leader epoch in which the range was written
+ * @param lastChecksum that of the range's last batch, or {@link BatchChecksum#NONE}
  * @param hasMissingOffsets whether the log lacks an offset of the range, as after compaction
  * @param hasBacklog whether the broker had committed records beyond {@code toOffset}
  */
@@ -36,6 +38,7 @@ public record FetchedRecords(
     List<Batch> batches,
     int sizeBytes,
     int lastLeaderEpoch,
+    BatchChecksum lastChecksum,
     boolean hasMissingOffsets,
     boolean hasBacklog) {
 
@@ -61,6 +64,7 @@ public record FetchedRecords(
     List<Batch> batches = new ArrayList<>();
     long toOffset = fromOffset;
     int lastLeaderEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+    DefaultRecordBatch lastBatch = null;
     boolean hasMissingOffsets = false;
     for (RecordBatch untypedBatch : records.batches()) {
       if (!(untypedBatch instanceof DefaultRecordBatch batch)) {
@@ -96,6 +100,7 @@ public record FetchedRecords(
         hasMissingOffsets |= lacksOffsets;
         toOffset = batch.nextOffset();
         lastLeaderEpoch = batch.partitionLeaderEpoch();
+        lastBatch = batch;
         if (isCommittedData) {
           batches.add(
               new Batch(batch, array, batchStart + DefaultRecordBatch.RECORD_BATCH_OVERHEAD));
@@ -109,6 +114,7 @@ public record FetchedRecords(
         batches,
         array.length + estimateDecompressorBytes(batches),
         lastLeaderEpoch,
+        lastBatch == null ? BatchChecksum.NONE : ReplacementCheck.readChecksum(lastBatch),
         hasMissingOffsets,
         toOffset < response.lastStableOffset());
   }
@@ -121,6 +127,7 @@ public record FetchedRecords(
         List.of(),
         /* sizeBytes= */ 0,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        BatchChecksum.NONE,
         /* hasMissingOffsets= */ true,
         /* hasBacklog= */ true);
   }

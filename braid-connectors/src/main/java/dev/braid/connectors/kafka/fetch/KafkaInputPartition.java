@@ -7,6 +7,7 @@ import dev.braid.connectors.kafka.topic.EpochEndLookup;
 import dev.braid.connectors.kafka.topic.PartitionCountCheck;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.PartitionOffsets;
@@ -40,9 +41,15 @@ public final class KafkaInputPartition implements InputPartition {
 
   @Override
   public RecordReader openReader(long offset, int lastLeaderEpoch, Runnable onAvailable) {
+    return openReader(offset, lastLeaderEpoch, BatchChecksum.NONE, onAvailable);
+  }
+
+  @Override
+  public RecordReader openReader(
+      long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
     KafkaRecordReader reader =
         new KafkaRecordReader(client, partition, scheduler, jobId, loop, onAvailable);
-    reader.startReading(offset, lastLeaderEpoch);
+    reader.startReading(offset, lastLeaderEpoch, lastBatch);
     return reader;
   }
 

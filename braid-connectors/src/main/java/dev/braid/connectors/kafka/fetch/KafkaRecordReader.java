@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.fetch.PartitionFetcher.MissingOffsets;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
@@ -40,6 +41,7 @@ final class KafkaRecordReader implements RecordReader {
   private @Nullable PermanentFailureException failure;
   private long nextOffset;
   private int lastLeaderEpoch;
+  private BatchChecksum lastChecksum = BatchChecksum.NONE;
 
   KafkaRecordReader(
       TopicClient client,
@@ -56,12 +58,16 @@ final class KafkaRecordReader implements RecordReader {
     this.share = scheduler.getBudget().openShare(jobId, this::maybeDiscardResponses);
   }
 
-  /** Starts to fetch at {@code offset}, whose preceding record must have {@code leaderEpoch}. */
-  void startReading(long offset, int leaderEpoch) {
+  /**
+   * Starts to fetch at {@code offset}, whose preceding record must have {@code leaderEpoch}. The
+   * partition must not have replaced {@code lastBatch}.
+   */
+  void startReading(long offset, int leaderEpoch, BatchChecksum lastBatch) {
     lock.lock();
     try {
       nextOffset = offset;
       lastLeaderEpoch = leaderEpoch;
+      lastChecksum = lastBatch;
       prefetcher = startPrefetcher();
     } finally {
       lock.unlock();
@@ -82,6 +88,16 @@ final class KafkaRecordReader implements RecordReader {
   @Override
   public void releaseBatch() {
     share.setLastBatchBytes(0);
+  }
+
+  @Override
+  public BatchChecksum getLastChecksum() {
+    lock.lock();
+    try {
+      return lastChecksum;
+    } finally {
+      lock.unlock();
+    }
   }
 
   @Override
@@ -135,6 +151,7 @@ final class KafkaRecordReader implements RecordReader {
     PartitionFetcher fetcher =
         new PartitionFetcher(client, partition, nextOffset, MissingOffsets.FAIL);
     fetcher.expectLastLeaderEpoch(lastLeaderEpoch);
+    fetcher.expectLastBatch(lastChecksum);
     Prefetcher started =
         new Prefetcher(scheduler, share, fetcher, () -> loop.execute(this::notifyCaller));
     started.startFetching();
@@ -225,6 +242,7 @@ final class KafkaRecordReader implements RecordReader {
       nextOffset = Math.max(nextOffset, records.diagnoseBatch().fromOffset());
     } else if (records.getRemainingCount() == 0) {
       nextOffset = records.getRecords().toOffset();
+      lastChecksum = records.getRecords().lastChecksum();
       closeCursor();
     } else {
       nextOffset = records.getOffset() + 1;

@@ -7,6 +7,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.PartitionOffsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ public final class PartitionFetcher {
   private final TopicClient client;
   private final int partition;
   private final MissingOffsets missingOffsets;
+  private final ReplacementCheck replacementCheck;
   private long nextOffset;
   private int unreadableCount;
   private boolean hasFailed;
@@ -55,11 +57,17 @@ public final class PartitionFetcher {
     this.partition = partition;
     this.nextOffset = offset;
     this.missingOffsets = missingOffsets;
+    this.replacementCheck = new ReplacementCheck(client, partition);
   }
 
   /** Makes the first fetch fail unless the record before it was written in {@code leaderEpoch}. */
   void expectLastLeaderEpoch(int leaderEpoch) {
     lastLeaderEpoch = leaderEpoch;
+  }
+
+  /** Makes the first fetch fail if the partition has another batch in place of {@code checksum}. */
+  void expectLastBatch(BatchChecksum checksum) {
+    replacementCheck.setLastBatch(checksum);
   }
 
   /** Makes one attempt to fetch the next range, which is empty if no record arrives in time. */
@@ -80,6 +88,9 @@ public final class PartitionFetcher {
         .resolveLeader(partition, hasFailed)
         .thenCompose(ignored -> sender.apply(getPosition()))
         .thenCompose(this::handleResponse)
+        .thenCompose(
+            records ->
+                replacementCheck.verifyLastBatch(this::getPosition).thenApply(ignored -> records))
         .whenComplete(
             (records, failure) -> {
               hasFailed =
@@ -88,9 +99,13 @@ public final class PartitionFetcher {
                           instanceof ThrottlingQuotaExceededException);
               if (hasFailed) {
                 client.metadata().invalidateLeaders();
+                replacementCheck.recordFailure();
               } else if (failure == null && records.toOffset() > nextOffset) {
                 nextOffset = records.toOffset();
                 lastLeaderEpoch = records.lastLeaderEpoch();
+                if (missingOffsets == MissingOffsets.FAIL) {
+                  replacementCheck.setLastBatch(records.lastChecksum());
+                }
               }
             });
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
+import org.apache.kafka.common.errors.UnknownLeaderEpochException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -198,7 +199,7 @@ final class Prefetcher {
     if (cause instanceof ThrottlingQuotaExceededException) {
       return InputStall.Cause.THROTTLED;
     }
-    return cause instanceof RetriableException
+    return cause instanceof RetriableException && !(cause instanceof UnknownLeaderEpochException)
         ? InputStall.Cause.UNREACHABLE
         : InputStall.Cause.REFUSED;
   }
