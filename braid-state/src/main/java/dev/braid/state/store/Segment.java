@@ -18,6 +18,7 @@ final class Segment {
   final boolean isSmall;
 
   private final MemoryAccount memory;
+  private final StoreResources resources;
   private @Nullable SegmentIndex index;
   private byte @Nullable [] data;
   private boolean hasLoadedIndex;
@@ -58,11 +59,19 @@ final class Segment {
     this.isSmall =
         descriptor.dataBytes() <= context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
     this.memory = context.memory;
+    this.resources = context.resources;
   }
 
   /** Returns whether a lookup of {@code priority} waits for the download, and sends no GET. */
   boolean isLeftToDownload(LookupPriority priority) {
-    return isDownloadPending && isInRecentRun && (isSmall || priority != LookupPriority.READER);
+    if (!isDownloadPending) {
+      return false;
+    }
+    return switch (priority) {
+      case READER -> isInRecentRun && isSmall;
+      case ACTIVE -> isInRecentRun || (isSmall && resources.isDownloadShort());
+      case BACKGROUND -> isInRecentRun || resources.isDownloadShort();
+    };
   }
 
   /** Loads the index and the data from {@code content}, which holds the whole segment. */

@@ -98,6 +98,11 @@ public final class StoreResources {
     return pendingRestoreBytes.get();
   }
 
+  /** Returns whether the worker's downloads end about as soon as the two GETs of a lookup would. */
+  boolean isDownloadShort() {
+    return getPendingRestoreBytes() <= 2L * settings.segmentBytes();
+  }
+
   /** Returns the memory that the open stores reported in their last steps. */
   public long getUsedMemoryBytes() {
     return memoryPool.getUsedBytes();

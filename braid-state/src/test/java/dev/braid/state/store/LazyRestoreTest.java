@@ -97,6 +97,22 @@ class LazyRestoreTest {
   }
 
   @Test
+  void changedKeysSendNoRequestAheadOfAShortDownload() {
+    StoreSettings largeSegments = new StoreSettings(1L << 30, 8 << 20, 256, TestLoop.SECOND);
+    worker.replaceMachine(largeSegments);
+    TestTask task = worker.restoreTask();
+    int[] rows = IntStream.range(1000, 1500).map(task::mergeKey).toArray();
+    IntStream.range(0, rows.length).forEach(index -> task.pollRow(1000 + index, rows[index]));
+    loop.runFor(5 * TestLoop.SECOND);
+
+    assertThat(IntStream.range(0, rows.length))
+        .allMatch(index -> task.pollRow(1000 + index, rows[index]));
+    assertThat(objects.listRequests("GET"))
+        .extracting(TestObjectStore.Request::name)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aReaderFetchesTheIndexesOfAllRunsInOneRoundTrip() {
     TestTask first = worker.restoreTask();
     for (int keyCount = 9000; keyCount > 0; keyCount /= 5) {
