@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 
 /**
@@ -29,7 +30,7 @@ final class SeededStart {
   private final long startMillis = System.currentTimeMillis();
 
   /** By task id, the last epoch of each enlarged owner that lacks the further rows. */
-  private final Map<String, Integer> outdatedEpochs = new HashMap<>();
+  private final Map<String, Integer> outdatedEpochs = new ConcurrentHashMap<>();
 
   private int roundCount;
 
@@ -67,15 +68,7 @@ final class SeededStart {
     } finally {
       exchange.publishRound(roundCount, Round.END);
     }
-    for (Target target : enlargedOwners) {
-      String id = formatOwner(target);
-      job.waitUntil(
-          id + " restarts",
-          () -> {
-            outdatedEpochs.put(id, client.restartTask(job.name, id, Duration.ZERO));
-            return true;
-          });
-    }
+    enlargedOwners.parallelStream().map(SeededStart::formatOwner).forEach(this::restartOwner);
     Map<String, TaskInfo> owners = waitForRestore();
     printStep("all state is local");
     listOwners(rowCount).forEach(target -> checkStateBytes(target, owners));
@@ -110,6 +103,15 @@ final class SeededStart {
       }
     }
     return targets;
+  }
+
+  private void restartOwner(String id) {
+    job.waitUntil(
+        id + " restarts",
+        () -> {
+          outdatedEpochs.put(id, client.restartTask(job.name, id, Duration.ZERO));
+          return true;
+        });
   }
 
   private void runRound(List<Target> targets) {
