@@ -13,7 +13,7 @@ final class BackupSchedule {
   /** A large job refreshes its backups at least half as often as a small one. */
   private static final int MAX_INTERVAL_FACTOR = 2;
 
-  private static final int POSTPONEMENTS_PER_SPREAD = 4;
+  private static final int POSTPONEMENTS_PER_INTERVAL = 4;
 
   private final StoreContext context;
   private final long baseIntervalNanos;
@@ -51,10 +51,8 @@ final class BackupSchedule {
   /** Delays a large job's due refresh by a time that differs between its tasks. */
   void postponeRefresh() {
     if (spreadNanos > 0 && context.getNanos() >= getDueNanos()) {
-      postponedNanos =
-          context.getNanos()
-              + 1
-              + context.hashDelayNanos("postponement", spreadNanos / POSTPONEMENTS_PER_SPREAD);
+      long limitNanos = intervalNanos / POSTPONEMENTS_PER_INTERVAL;
+      postponedNanos = context.getNanos() + 1 + context.hashDelayNanos("postponement", limitNanos);
     }
   }
 
