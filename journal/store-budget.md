@@ -43,6 +43,16 @@ An owner's 45 s for its sinks began with the stop. An owner that got its permit 
 A start places its next 2,000 tasks only once half of the previous ones have loaded. In steady state, a worker whose last small PUT took over a second skips one optional checkpoint of each task, and postpones
 backups. It does not skip a second one, because the sources' buffers grow with the interval.
 
+That was not enough. With 39,908 tasks on real machines, one MinIO server of 16 stalled all listings and locks. Requests timed out after 5 s, and each was repeated within 2.56 s. So the rate
+**rose** from 750 to over 6,000 a second, as more and more tasks had a request pending. The latency was also recorded only when a PUT succeeded.
+Now a slow failure counts too, the back-off of a running task starts from the attempt's duration and grows to 60 s, and a worker has two such retries in flight.
+The reads that a start, a key or a download waits for keep the short back-off.
+
+## Recoveries of small tasks
+
+A lost machine's 320 tasks recover on as many workers. Each sent GETs for the indexes and blocks of its replayed keys, although the same runs were already downloading.
+Those lookups now wait while the worker has at most 16 MiB left. Only a test counts the requests. The effect on recovery times was not measured.
+
 ## What remains
 
 - The downloads of a resumed job have only the budget of bytes. With many small runs they can exceed a prefix's reads, and S3 then throttles them.

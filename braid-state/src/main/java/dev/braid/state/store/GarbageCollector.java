@@ -70,7 +70,9 @@ final class GarbageCollector {
       unverifiedManifest = null;
       fallbackObjects = Set.of();
     }
-    if (nowNanos >= nextListingNanos || (previousObjects == null && !isRestoreVerified)) {
+    boolean isListingDeferred = context.getSpreadNanos() > 0 && context.isObjectStoreSlow();
+    if ((nowNanos >= nextListingNanos && !isListingDeferred)
+        || (previousObjects == null && !isRestoreVerified)) {
       nextListingNanos = Clock.NEVER;
       context.listObjects(
           listing -> {

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,12 @@ final class StoreContext {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreContext.class);
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_DOUBLINGS = 7;
+  private static final long MAX_BACKOFF_NANOS = MIN_BACKOFF_NANOS << MAX_BACKOFF_DOUBLINGS;
+
+  /** 40,000 tasks whose requests all fail then retry once in 45 s, and so less than they write. */
+  private static final int PACED_RETRIES_PER_SPREAD = 20;
+
+  private static final int MAX_PACED_BACKOFF_DOUBLINGS = 12;
   private static final long MAX_HEDGED_OBJECT_BYTES = 256 << 10;
 
   final StoreSpecification specification;
@@ -212,6 +219,7 @@ final class StoreContext {
     String fullName = getFullName(name);
     sendRequest(
         "GET " + fullName,
+        /* isAwaited= */ true,
         reply -> {
           if (isCancelled.getAsBoolean()) {
             reply.handleSuccess(Optional.empty());
@@ -331,9 +339,34 @@ final class StoreContext {
             .sendRequest();
   }
 
-  /** Sends a request until it succeeds, with exponential back-off and jitter. */
   private <T> void sendRequest(
       String description, Consumer<Callback<T>> request, Consumer<T> onResult, int failureCount) {
+    sendRequest(description, /* isAwaited= */ !hasWritten, request, onResult, failureCount);
+  }
+
+  /**
+   * Sends a request until it succeeds, with exponential back-off and jitter. Unless it {@code
+   * isAwaited} by a key or by the task's start, a large job paces its retries. See
+   * journal/store-budget.md.
+   */
+  private <T> void sendRequest(
+      String description,
+      boolean isAwaited,
+      Consumer<Callback<T>> request,
+      Consumer<T> onResult,
+      int failureCount) {
+    boolean isPaced = !isAwaited && getSpreadNanos() > 0;
+    IntConsumer sendAgain =
+        nextFailureCount ->
+            sendRequest(description, isAwaited, request, onResult, nextFailureCount);
+    int permitCount = isPaced && failureCount > 0 ? 1 : 0;
+    if (permitCount > 0 && !resources.pacedRetries.tryAcquirePermit()) {
+      scheduleRetry(
+          computePacedBackoffNanos(failureCount, 0) + MAX_BACKOFF_NANOS,
+          () -> sendAgain.accept(failureCount));
+      return;
+    }
+    long startNanos = getNanos();
     Consumer<Exception> onFailure =
         exception -> {
           if (failureCount >= 4 && Integer.bitCount(failureCount) == 1) {
@@ -344,19 +377,47 @@ final class StoreContext {
                 request,
                 new TaskStore.FailingRequest(getNanos(), description + " fails: " + exception));
           }
-          long limitNanos = MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
-          scheduleAction(
-              getNanos() + environment.random().nextLong(limitNanos / 2, limitNanos),
-              restorePermit.releaseUntilRetry(
-                  () -> sendRequest(description, request, onResult, failureCount + 1)));
+          if (isPaced) {
+            resources.writeLatency.recordFailure(startNanos, getNanos());
+          }
+          scheduleRetry(
+              isPaced
+                  ? computePacedBackoffNanos(failureCount, getNanos() - startNanos)
+                  : MIN_BACKOFF_NANOS << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS),
+              () -> sendAgain.accept(failureCount + 1));
         };
-    request.accept(
+    Callback<T> callback =
         guardCallback(
             result -> {
               failingBackupRequests.remove(request);
               onResult.accept(result);
             },
-            onFailure));
+            onFailure);
+    // The permit also returns if the store has closed.
+    request.accept(
+        Callback.of(
+            result -> {
+              resources.pacedRetries.releasePermits(permitCount);
+              callback.handleSuccess(result);
+            },
+            exception -> {
+              resources.pacedRetries.releasePermits(permitCount);
+              callback.handleFailure(exception);
+            }));
+  }
+
+  /** The back-off after a timeout starts from the attempt's duration. */
+  private long computePacedBackoffNanos(int failureCount, long attemptNanos) {
+    long firstNanos = Math.max(MIN_BACKOFF_NANOS, 2 * attemptNanos);
+    return Math.min(
+        firstNanos << Math.min(failureCount, MAX_PACED_BACKOFF_DOUBLINGS),
+        Math.max(MAX_BACKOFF_NANOS, getSpreadNanos() / PACED_RETRIES_PER_SPREAD));
+  }
+
+  private void scheduleRetry(long limitNanos, Runnable retry) {
+    scheduleAction(
+        getNanos() + environment.random().nextLong(limitNanos / 2, limitNanos),
+        restorePermit.releaseUntilRetry(retry));
   }
 
   private <T> Callback<T> guardCallback(Consumer<T> onSuccess, Consumer<Exception> onFailure) {

@@ -47,6 +47,9 @@ public final class StoreResources {
   /** See {@link HedgedRequest}. A store that is slow for all tasks gets few further requests. */
   final Permits hedgedAttempts = new Permits(4);
 
+  /** The retries of running tasks in large jobs. A slow server so holds few of the threads. */
+  final Permits pacedRetries = new Permits(2);
+
   final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
   final WriteLatency writeLatency = new WriteLatency();

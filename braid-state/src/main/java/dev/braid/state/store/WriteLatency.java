@@ -21,6 +21,13 @@ final class WriteLatency {
     }
   }
 
+  /** Any request that fails slowly counts like a slow write. */
+  void recordFailure(long startNanos, long nowNanos) {
+    if (nowNanos - startNanos > MAX_NORMAL_LATENCY_NANOS) {
+      slowUntilNanos.set(nowNanos + SAMPLE_LIFETIME_NANOS);
+    }
+  }
+
   boolean isSlow(long nowNanos) {
     return nowNanos < slowUntilNanos.get();
   }

@@ -44,6 +44,39 @@ class LargeJobScheduleTest {
   }
 
   @Test
+  void retriesDuringAnOutageAreRarerThanCheckpointsAndAllSucceedAfterIt() {
+    worker.spreadNanos = 1200 * TestLoop.SECOND;
+    List<TestTask> tasks = openTasks();
+    worker.objects.failureCondition = TestObjectStore.Request::isWrite;
+    tasks.forEach(task -> task.store.writeCheckpoint(new byte[1], () -> {}));
+    loop.runFor(120 * TestLoop.SECOND);
+    worker.objects.requests.clear();
+
+    loop.runFor(120 * TestLoop.SECOND);
+
+    assertThat(worker.objects.listRequests("PUT")).hasSizeBetween(TASK_COUNT, 4 * TASK_COUNT);
+    worker.objects.failureCondition = request -> false;
+    loop.runFor(125 * TestLoop.SECOND);
+    assertThat(tasks).noneMatch(task -> task.store.isWritingCheckpoint());
+  }
+
+  @Test
+  void workerHasAtMostTwoRetriesInFlight() {
+    worker.spreadNanos = 1200 * TestLoop.SECOND;
+    List<TestTask> tasks = openTasks();
+    worker.objects.failureCondition = TestObjectStore.Request::isWrite;
+    tasks.forEach(task -> task.store.writeCheckpoint(new byte[1], () -> {}));
+    loop.runFor(10 * TestLoop.SECOND);
+    worker.objects.failureCondition = request -> false;
+    worker.objects.holdCondition = TestObjectStore.Request::isWrite;
+    worker.objects.requests.clear();
+
+    loop.runFor(60 * TestLoop.SECOND);
+
+    assertThat(worker.objects.listRequests("PUT")).hasSize(2);
+  }
+
+  @Test
   void storeIsSlowFromASlowSmallWriteUntilAFastOneOrATimeout() {
     WriteLatency latency = new WriteLatency();
     latency.recordWrite(8 << 20, 0, 2 * TestLoop.SECOND);
