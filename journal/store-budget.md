@@ -40,7 +40,10 @@ An owner's 45 s for its sinks began with the stop. An owner that got its permit 
 
 ## A slow store
 
-A start places its next 2,000 tasks only once half of the previous ones have loaded. In steady state, a worker whose last small PUT took over a second skips one optional checkpoint of each task, and postpones
+A start places its next 2,000 tasks only while fewer than three such batches are loading. I first allowed one, which was wrong: a batch goes to few workers, whose cold JVMs take seconds
+while the store is idle. On 358 workers the batches were then 1 to 10 s apart, and the start took 107 s. Slow writes of the cluster state had a part in that.
+
+In steady state, a worker whose last small PUT took over a second skips one optional checkpoint of each task, and postpones
 backups. It does not skip a second one, because the sources' buffers grow with the interval.
 
 That was not enough. With 39,908 tasks on real machines, one MinIO server of 16 stalled all listings and locks. Requests timed out after 5 s, and each was repeated within 2.56 s. So the rate

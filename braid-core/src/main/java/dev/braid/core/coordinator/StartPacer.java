@@ -11,6 +11,7 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,7 +42,12 @@ final class StartPacer {
   private static final int MIN_PACED_TASK_COUNT = 1000;
 
   /** A start continues at this pace even if its tasks cannot load. */
-  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A change goes to few workers, which may take seconds while the store is idle. */
+  private static final int MAX_LOADING_CHANGES = 3;
+
+  private record LoadingChange(List<TaskPlacement> tasks, long deadlineNanos) {}
 
   private final Clock clock;
   private final ReportTable reports;
@@ -49,10 +55,9 @@ final class StartPacer {
   /** The jobs that have tasks without a worker ever since their resumption. */
   private final Set<Integer> resumingJobIds = new TreeSet<>();
 
-  /** The last large change's tasks, until half of them have loaded their checkpoints. */
-  private List<TaskPlacement> loadingTasks = List.of();
+  /** The last large changes, until half of their tasks have loaded their checkpoints. */
+  private final List<LoadingChange> loadingChanges = new ArrayList<>();
 
-  private long loadDeadlineNanos;
   private long nextReadNanos = Long.MIN_VALUE;
   private final ControlSettings settings;
   private final FailureDetector detector;
@@ -88,8 +93,10 @@ final class StartPacer {
               .sum();
       // The time that the change took to be planned and stored counts, up to half of the delay.
       nextReadNanos = Math.max(nextReadNanos, nowNanos - readNanos / 2) + readNanos;
-      loadingTasks = startedTasks;
-      loadDeadlineNanos = nowNanos + LOAD_TIMEOUT_NANOS;
+      if (loadingChanges.size() == MAX_LOADING_CHANGES) {
+        loadingChanges.remove(0);
+      }
+      loadingChanges.add(new LoadingChange(startedTasks, nowNanos + LOAD_TIMEOUT_NANOS));
     }
   }
 
@@ -136,11 +143,12 @@ final class StartPacer {
 
   /** A slow store so gets fewer reads. */
   private boolean isWaitingForLoads() {
-    if (clock.getNanos() >= loadDeadlineNanos
-        || 2 * loadingTasks.stream().filter(this::isLoading).count() <= loadingTasks.size()) {
-      loadingTasks = List.of();
-    }
-    return !loadingTasks.isEmpty();
+    loadingChanges.removeIf(
+        change ->
+            clock.getNanos() >= change.deadlineNanos()
+                || 2 * change.tasks().stream().filter(this::isLoading).count()
+                    <= change.tasks().size());
+    return loadingChanges.size() == MAX_LOADING_CHANGES;
   }
 
   private boolean isLoading(TaskPlacement task) {
