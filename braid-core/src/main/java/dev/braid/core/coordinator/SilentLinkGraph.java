@@ -5,9 +5,9 @@ import dev.braid.core.health.WorkerThread;
 import dev.braid.core.placement.ClusterState;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -147,21 +147,25 @@ final class SilentLinkGraph {
    */
   private Set<Integer> selectVertexCover(
       Map<Integer, Integer> taskCounts, Set<Integer> unusableSessions) {
-    Map<Integer, Integer> degrees = new TreeMap<>();
+    Map<Integer, Integer> degrees = new HashMap<>();
     linksBySession.forEach((session, links) -> degrees.put(session, links.size()));
-    Comparator<Map.Entry<Integer, Integer>> order =
-        Comparator.<Map.Entry<Integer, Integer>, Boolean>comparing(
-                entry -> unusableSessions.contains(entry.getKey()))
-            .thenComparingDouble(entry -> computeLostShare(entry.getKey(), entry.getValue()))
-            .thenComparingInt(entry -> getSession(entry.getKey()).countFaultSigns(nowNanos))
-            .thenComparingInt(entry -> -taskCounts.getOrDefault(entry.getKey(), 0));
+    TreeSet<Integer> remaining =
+        new TreeSet<>(
+            Comparator.<Integer, Boolean>comparing(unusableSessions::contains)
+                .thenComparingDouble(id -> computeLostShare(id, degrees.getOrDefault(id, 0)))
+                .thenComparingInt(id -> getSession(id).countFaultSigns(nowNanos))
+                .thenComparingInt(id -> -taskCounts.getOrDefault(id, 0))
+                .thenComparingInt(id -> -id));
+    remaining.addAll(degrees.keySet());
     Deque<Integer> selected = new ArrayDeque<>();
-    while (!degrees.isEmpty()) {
-      int session = Collections.max(degrees.entrySet(), order).getKey();
+    while (!remaining.isEmpty()) {
+      int session = Objects.requireNonNull(remaining.pollLast());
       selected.addFirst(session);
-      degrees.remove(session);
       for (int peer : getLinks(session).keySet()) {
-        degrees.computeIfPresent(peer, (key, degree) -> degree == 1 ? null : degree - 1);
+        // The order depends on the degree, which may change only outside the set.
+        if (remaining.remove(peer) && degrees.merge(peer, -1, Integer::sum) > 0) {
+          remaining.add(peer);
+        }
       }
     }
     Set<Integer> cover = new TreeSet<>(selected);
