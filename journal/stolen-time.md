@@ -42,7 +42,8 @@ The first version sent lost partial tasks to replacements that were seconds old,
 | On the replacements | Mostly 6 to 12 |
 | Pairs of a worker and a sink task | 4,300 before, 4,667 after |
 
-The thresholds come from that one run's logs, and the rules have run only in simulated time.
+The thresholds come from that one run's logs. In a later run on 358 real workers, whose store collapsed, the coordinators logged no relief and no revocation of a healthy worker. That run
+made no planned move, so the rules for moves have run only in simulated time.
 
 ## An overloaded server of the store
 
