@@ -14,7 +14,10 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
-  private static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
+
+  /** {@link #writeBytes} is fastest if its source has this many bytes from the offset on. */
+  public static final int SHORT_COPY_BYTES = 3 * Long.BYTES;
+
   private static final int MAX_RETAINED_BYTES = 4 << 10;
   private static final int MAX_ARRAY_BYTES = Integer.MAX_VALUE - 8;
 

@@ -531,7 +531,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   }
 
   private long computeReportedMillis() {
-    return Arrays.stream(completeThroughMillis).min().orElse(0);
+    long minMillis = completeThroughMillis.length == 0 ? 0 : Long.MAX_VALUE;
+    for (long millis : completeThroughMillis) {
+      minMillis = Math.min(minMillis, millis);
+    }
+    return minMillis;
   }
 
   private boolean isRecovering(int partition) {

@@ -319,7 +319,11 @@ public final class UnconfirmedRows {
   }
 
   void confirmInFlightRows(int edge) {
-    inFlight[edge].forEach(chunk -> chunk.rows().forEach(table::releaseRow));
+    for (RowQueue.Chunk chunk : inFlight[edge]) {
+      for (int index = 0; index < chunk.rows().size(); index++) {
+        table.releaseRow(fetchRow(chunk.rows(), index));
+      }
+    }
     inFlight[edge] = EMPTY;
   }
 

@@ -19,8 +19,13 @@ public final class RowFormatter {
   /** Null if the view has no computed column. */
   private final @Nullable OutputProgram program;
 
-  /** For each column, its quoted name and a colon. */
-  private final byte[][] prefixes;
+  /**
+   * For each column and then the version: a comma unless it is the first, the quoted name and a
+   * colon. The padding at the end lets {@link ByteWriter#writeBytes} copy whole words.
+   */
+  private final byte[] prefixes;
+
+  private final int[] prefixOffsets;
 
   public RowFormatter(ViewPlan view) {
     this(view, null);
@@ -36,7 +41,19 @@ public final class RowFormatter {
   private RowFormatter(ViewPlan view, @Nullable Value windowEnd) {
     keyCodec = new KeyCodec(view);
     columns = view.outputColumns().toArray(OutputColumn[]::new);
-    prefixes = Arrays.stream(columns).map(RowFormatter::encodePrefix).toArray(byte[][]::new);
+    prefixOffsets = new int[columns.length + 2];
+    ByteWriter prefixWriter = new ByteWriter();
+    for (int index = 0; index < columns.length; index++) {
+      byte[] name = JsonText.encodeUtf8(columns[index].name());
+      JsonText.writeString(name, 0, name.length, prefixWriter);
+      prefixWriter.writeByte(':');
+      prefixOffsets[index + 1] = prefixWriter.size();
+      prefixWriter.writeByte(',');
+    }
+    JsonText.writeRaw(VERSION_PREFIX, prefixWriter);
+    prefixOffsets[columns.length + 1] = prefixWriter.size();
+    prefixes =
+        Arrays.copyOf(prefixWriter.getArray(), prefixWriter.size() + ByteWriter.SHORT_COPY_BYTES);
     boolean hasComputed = Arrays.stream(columns).anyMatch(OutputColumn.Computed.class::isInstance);
     program = hasComputed ? new OutputProgram(view, keyCodec, windowEnd) : null;
   }
@@ -52,7 +69,7 @@ public final class RowFormatter {
       program.evaluateRow(key, offset, length, row, blobs);
     }
     for (int index = 0; index < columns.length; index++) {
-      JsonText.writeRaw(prefixes[index], json);
+      writePrefix(index, json);
       if (columns[index] instanceof OutputColumn.Key column) {
         keyCodec.writeColumnJson(key, offset, length, column.index(), json);
       } else if (columns[index] instanceof OutputColumn.Count count) {
@@ -63,9 +80,8 @@ public final class RowFormatter {
         Objects.requireNonNull(program)
             .writeColumn(index, (OutputColumn.Computed) columns[index], json);
       }
-      json.writeByte(',');
     }
-    JsonText.writeRaw(VERSION_PREFIX, json);
+    writePrefix(columns.length, json);
     JsonText.writeInteger(row[RowLayout.VERSION], json);
   }
 
@@ -93,17 +109,16 @@ public final class RowFormatter {
       } else {
         JsonText.writeInteger(emptyValue, json);
       }
+    } else if (row[sum.word() + 1] == 0) {
+      JsonText.writeInteger(row[sum.word()], json);
     } else {
       sumValue.setSum(row[sum.word()], row[sum.word() + 1]);
       DecimalText.writeDecimal(sumValue, 0, json);
     }
   }
 
-  private static byte[] encodePrefix(OutputColumn column) {
-    byte[] name = JsonText.encodeUtf8(column.name());
-    ByteWriter prefix = new ByteWriter();
-    JsonText.writeString(name, 0, name.length, prefix);
-    prefix.writeByte(':');
-    return prefix.toByteArray();
+  private void writePrefix(int index, ByteWriter json) {
+    json.writeBytes(
+        prefixes, prefixOffsets[index], prefixOffsets[index + 1] - prefixOffsets[index]);
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.routing;
 import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.plan.InputRules;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 
 /**
  * How often a key must occur in a block's sample to be hot in the next block (R8). The constants
@@ -54,11 +55,18 @@ public record HotKeyThreshold(HotKeyPolicy policy, int aggregateCount) {
     if (rules == InputRules.V1) {
       return 0;
     }
-    long[] sorted = timestamps.longStream().filter(millis -> millis >= 0).sorted().toArray();
-    if (sorted.length < MIN_TIMESTAMP_COUNT) {
+    long[] sorted = timestamps.toLongArray();
+    Arrays.sort(sorted);
+    int startIndex = 0;
+    while (startIndex < sorted.length && sorted[startIndex] < 0) {
+      startIndex++;
+    }
+    int knownCount = sorted.length - startIndex;
+    if (knownCount < MIN_TIMESTAMP_COUNT) {
       return 0;
     }
-    double blockSeconds = 2.0 * (sorted[sorted.length * 3 / 4] - sorted[sorted.length / 4]) / 1000;
+    long spanMillis = sorted[startIndex + knownCount * 3 / 4] - sorted[startIndex + knownCount / 4];
+    double blockSeconds = 2.0 * spanMillis / 1000;
     return (long) Math.ceil(blockSeconds * MIN_EVENTS_PER_SECOND / policy.samplingPeriod());
   }
 }

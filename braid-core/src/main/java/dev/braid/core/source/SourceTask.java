@@ -54,6 +54,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
    */
   private static final int MAX_LIVE_BLOCKS_PER_STEP = 8;
 
+  /**
+   * {@link #maintainHotSets} visits every receiver, so a large job calls it less often: every 5 s
+   * with 40,000 receivers.
+   */
+  private static final int RECEIVERS_PER_OFFSETS_RESPONSE = 2048;
+
   private final TaskContext context;
   private final IntConsumer onPartitionsAdded;
   private final PartitionObserver observer;
@@ -100,6 +106,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private BatchChecksum capturedChecksum;
   private long truncationCheckCount;
   private boolean isCurrent;
+  private long offsetsResponseCount;
 
   /** Exists while the job stops. */
   private @Nullable StopAlignment stopAlignment;
@@ -701,7 +708,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
-    maintainHotSets(offsets.startOffset());
+    if (offsetsResponseCount++ % (1 + receivers.size() / RECEIVERS_PER_OFFSETS_RESPONSE) == 0) {
+      maintainHotSets(offsets.startOffset());
+    }
     if (offsets.partitionCount()
         > context.getTopology().countTopicPartitions(context.getId().index())) {
       onPartitionsAdded.accept(offsets.partitionCount());
@@ -714,7 +723,6 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     int blockSize = context.getTopology().hotKeyPolicy().blockSize();
     int maxSetCount = context.getSettings().maxHotSetCount();
     long startBlock = logStartOffset / blockSize;
-    // Finding the pinned blocks visits every receiver.
     PinnedBlocks pinned =
         history.isCompleteAndWithinLimits(startBlock, maxSetCount)
             ? PinnedBlocks.NONE

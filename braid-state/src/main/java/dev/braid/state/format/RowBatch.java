@@ -1,5 +1,6 @@
 package dev.braid.state.format;
 
+import dev.braid.base.bytes.ByteWords;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
@@ -13,6 +14,7 @@ import java.util.List;
 /** Rows with distinct keys, copied on the event loop so that another thread can encode them. */
 public final class RowBatch {
   private static final int EXPECTED_KEY_BYTES = 16;
+  private static final int PREFETCHED_ROW_COUNT = 32;
 
   private final int originalWidth;
   private final int width;
@@ -24,6 +26,9 @@ public final class RowBatch {
   private final byte[][] blobBuffer;
   private final BitSet deltaRows = new BitSet();
   private int rowCount;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+  private long prefetchedSum;
 
   public RowBatch(int width, int blobCount, int rowCapacity) {
     this(width, width, blobCount, blobCount, rowCapacity);
@@ -95,12 +100,28 @@ public final class RowBatch {
     ByteWriter entry = new ByteWriter();
     EntryWriter entryWriter = new EntryWriter(entry, requiredBlobCount);
     for (int index = 0; index < rowCount; index++) {
+      if (index % PREFETCHED_ROW_COUNT == 0) {
+        prefetchRows(rows, index, Math.min(rowCount, index + PREFETCHED_ROW_COUNT));
+      }
       entry.clear();
       writeEntry((int) rows[index], entryWriter);
       run.addEntry(hashes[index], entry.getArray(), 0, entry.size());
     }
     run.finishRun();
     return run.takeSegments();
+  }
+
+  /** The order of hashes is random in memory, so these loads overlap the rows' cache misses. */
+  private void prefetchRows(long[] rows, int fromIndex, int toIndex) {
+    long sum = prefetchedSum;
+    for (int index = fromIndex; index < toIndex && width > 0; index++) {
+      int row = (int) rows[index];
+      sum += keyOffsets[row] + words[row * width] + words[(row + 1) * width - 1];
+    }
+    for (int index = fromIndex; index < toIndex; index++) {
+      sum += ByteWords.readWord(keys.getArray(), keyOffsets[(int) rows[index]]);
+    }
+    prefetchedSum = sum;
   }
 
   private void sortCollisions(long[] hashes, long[] rows) {

@@ -13,8 +13,17 @@ import java.util.List;
  * one is in flight are fetched without waiting at the broker, until they can join the next one.
  */
 final class LiveDispatcher {
-  /** Trades up to this much freshness for fewer and larger fetches. */
-  private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  /**
+   * Trades up to this much freshness for fewer and larger fetches. Each fetch also causes a batch,
+   * its packets and their wake-ups. See journal/live-input-cost.md.
+   */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(40).toNanos();
+
+  /** Above this rate, a reader's share of an interval approaches the size limit of a fetch. */
+  private static final double HEAVY_BYTES_PER_SECOND = 20_000_000;
+
+  /** The interval of heavy input, and the longest of sparse input. */
+  private static final long SHORT_INTERVAL_NANOS = INTERVAL_NANOS / 2;
 
   /** Below this rate, a reader mostly gets no record or one in an interval. */
   private static final double SPARSE_BYTES_PER_SECOND = 8 << 10;
@@ -44,7 +53,10 @@ final class LiveDispatcher {
     List<PendingFetch> pending = broker.getPendingFetches(LIVE_FETCH);
     if (!pending.isEmpty() && nowNanos - nextRoundNanos >= 0) {
       // All rounds start at the same multiples of the interval, so that threads wake once for all.
-      long intervalNanos = Math.max(minIntervalNanos, selectIntervalNanos(pending.size()));
+      long intervalNanos =
+          Math.max(
+              minIntervalNanos,
+              selectIntervalNanos(broker.measureBytesPerSecond(), pending.size()));
       nextRoundNanos = (Math.floorDiv(nowNanos, intervalNanos) + 1) * intervalNanos;
       roundStartNanos = nowNanos;
       permitsLongPolls =
@@ -64,12 +76,15 @@ final class LiveDispatcher {
    * A record of one partition ends the long poll of all. With sparse input, waiting would save no
    * work, so the others resume sooner, but with no more requests than one for each reader.
    */
-  private long selectIntervalNanos(int readerCount) {
-    if (broker.measureBytesPerSecond() > readerCount * SPARSE_BYTES_PER_SECOND) {
+  static long selectIntervalNanos(double bytesPerSecond, int readerCount) {
+    if (bytesPerSecond > readerCount * HEAVY_BYTES_PER_SECOND) {
+      return SHORT_INTERVAL_NANOS;
+    }
+    if (bytesPerSecond > readerCount * SPARSE_BYTES_PER_SECOND) {
       return INTERVAL_NANOS;
     }
     int roundCount = Math.min(readerCount, MAX_PARTITION_READ_COUNT / readerCount);
-    return INTERVAL_NANOS / Math.max(1, Math.min(roundCount, MAX_ROUNDS_PER_INTERVAL));
+    return SHORT_INTERVAL_NANOS / Math.max(1, Math.min(roundCount, MAX_ROUNDS_PER_INTERVAL));
   }
 
   private boolean maybeSendRequest(List<PendingFetch> pending) {

@@ -1,0 +1,80 @@
+# The cost of live input
+
+## The reported regression
+
+[One comparison](cost-since-release-0-4-1.md) had 5.1 to 5.9 cores in place of 3.3 to 4.5, in a window from 16 to 22 s after the load began. That window lies on an edge.
+In both commits the recovery warm-up and the optimizing compiler (C2) take about 1.9 cores until 18 to 24 s, and then 0.3. So the figure tells on which side of the edge a run fell.
+
+These are three alternating runs on an idle machine, with the window extended to 28 s. The threads' CPU time is from `/proc`, summed over four workers.
+
+| | d7ffb5e9 | 96a3ac46 |
+| --- | --- | --- |
+| Cores from 16 to 28 s | 4.55, 3.91, 3.78 | 3.99, 4.23, 3.56 |
+| The lowest 3 s after the warm-up, under load | 3.9, 3.2, 3.1 | 3.4, 3.3, 3.2 |
+| Of those, the thread that encodes Kafka batches | 0.04, in one run | 0.09 to 0.10 |
+| A kill's worst row in the topic, ms | 343, 373, 370 | 411, 386, 377 |
+
+The only lasting difference is LZ4, at 0.06 cores. The first backups take about one CPU-second in all. The input positions do not show in a profile. After 80 s of warm-up on two workers, the commits took
+1.61 and 1.62 cores. A kill's worst row was 16 ms later in the median, not 80. Its cause was not found.
+
+## The profile
+
+Two workers at 200,000 events/s, 70 to 100 s after the start, took 1.66 cores on four shared ones.
+
+| Part | Share |
+| --- | --- |
+| The compilers | 20% |
+| Kafka's client thread, at about 500 µs a request | 13% |
+| The benchmark's own reads, without their packets | 10% |
+| Sources | 9% |
+| Encoding rows for Kafka, with LZ4 | 7% |
+| The network loops | 8% |
+| Owners' merges | 5% |
+| Checkpoints and compaction | 5% |
+
+A quarter of all samples were in profiled C1 code, and 15% in the kernel. I had expected the per-row work to dominate. Removing all of the sink's and the checkpoint's encoding would gain 12%.
+
+## Compiler options
+
+Three clusters ran side by side at 500,000 events/s, each with its broker and driver on 10 cores. **The host took up to a fifth of the CPU time**, so only large differences count.
+Each cell has two runs. A run in which the load fell behind is left out. All but the first row fetch every 50 ms.
+
+| Options | C2, cores in the first 30 s | All cores from 30 to 45 s | From 45 to 60 s |
+| --- | --- | --- | --- |
+| Before, fetching every 20 ms | 1.04 | 4.43 | 4.33 |
+| Before | 1.11 | 4.64 | 3.36 |
+| Less inlining: depth 6, 600 bytes of code, 120 bytecodes | 0.52 | 3.26 | 2.89 |
+| That, and thresholds of 20,000 / 40,000 / 100,000 (**chosen**) | 0.89, 0.91 | 3.95, 3.80 | 3.11, 2.72 |
+| That, and the JVM's default thresholds | 1.37, 1.37 | 4.11, 3.11 | 2.92, 3.64 |
+| Those, without unrolling and loop safepoints | 1.32, 1.26 | 3.70, 2.80 | 2.99, 2.61 |
+| Default thresholds, depth 4, 300 bytes, 80 bytecodes | 1.07, 1.04 | 3.43, 3.37 | 2.88, 3.65 |
+| The chosen options, with rounds of 2 ms in the network loop | 0.94, 0.91 | 3.49, 3.70 | 2.98, 2.85 |
+| The chosen options, with two sink tasks for each topic | 0.90, 0.87 | 3.54, 2.91 | 2.77, 2.54 |
+
+Less inlining halves C2's work. Lower thresholds then take the network loops from 0.33 to 0.24 cores. The chosen options compile less than before in every period, which matters to
+a machine with 16 workers. The default thresholds alone, with full inlining, kept C2 at 0.5 to 1.0 cores on two workers for 75 s. Rounds gained nothing. Fewer sink tasks may gain 5%, but limit the peak rate, and were not adopted.
+
+On a backlog, one run each on shared cores reached 557,000 events per CPU-second in the fourth job before, 595,000 with less inlining, and 642,000 with default thresholds too.
+
+## The fetch interval
+
+At 50 ms in place of 20, the topic's p99 was 177 to 191 ms in the least disturbed runs, which is too near its goal of 200. So the interval is 40 ms, and 20 ms above 20 MB/s for each partition, which includes peak load.
+Its gain alone was not separated from the noise: the network loops and Kafka's thread took 0 to 20% less, and a run on shared cores showed nothing.
+
+## Small changes
+
+None was timed alone. The shares are those of the profile above, or of one from 272 workers (†).
+
+| Change | Share of the code before |
+| --- | --- |
+| A checkpoint prefetches its rows in hash order | 1.6% |
+| A confirmation prefetches the rows that it releases | 0.5% |
+| A row's JSON copies its column names by words | 2% of a source worker † |
+| The hot-key rate and the minimum of `complete_through` use no streams | 1.4% of a source worker, and 3% of an owner † |
+| A source with over 2,048 receivers looks for pinned hot sets less often | 3% of a source worker with 5,000 tasks †, in proportion to the tasks |
+
+## Not done
+
+- A partial task sets a timer after each message, even with nothing to send. A fix passed the simulation, but changes every seed's trace for an unmeasured gain.
+- Sharing a fetch response between its partitions would save one copy, but `ValueArrays` would then make another.
+- Encoding a changed row once, one loop that decodes and combines, and commits that are aligned with the fetches.
