@@ -461,3 +461,7 @@ so it expects that after 3.75 s, and then for as long as before.
 ## Packets of version 8
 
 `PacketFormatTest.framesForOneEventLoopShareAPacketAndAHeader` has the new version and one more byte, a source's count of check progress. `FrameTest` refuses handshakes of versions 8 and 10 in place of 9.
+
+## Heartbeats 300 ms apart
+
+`ControlBudgetTest` expects the [new budget](coordinator-shards.md#packets): four heartbeats in 1,200 ms, and each time 50 ms later, in ranges as wide as before.

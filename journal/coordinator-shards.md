@@ -39,9 +39,20 @@ The shards cost wake-ups: an idle coordinator takes 0.39 to 0.45 cores, where it
 | `SessionHealth` took 320 ms for a gap, where heartbeats are 250 ms apart. | Its limits grow with the interval. |
 | Each worker's first requests all read `cluster/state`. | See [slow writes](slow-state-writes.md). |
 
+## Packets
+
+Each heartbeat is three packets, since TCP acknowledges the grant before the next heartbeat. With 272 workers, a coordinator's tunnel took 0.6 to 0.9 cores. So an echo server with that pattern and 2,000 connections ran on those machines, once for each rate:
+
+| Interval | Round trip |
+| --- | --- |
+| 250 ms | p99 of 9 ms on the median client machine, and 57 ms on the worst |
+| 125 ms | Median of 54 ms, and p99 of about 350 ms |
+
+That is a margin of under two, and hosts stole up to half of a coordinator's time. So heartbeats are now 300 ms apart at 2,000 workers, and load reports share their packets. By arithmetic that leaves 20,000 of 25,300 packets a second.
+A worker may then stall for 555 ms in place of 605, and a silent one is revoked 50 ms later. The figures above precede this change.
+
 ## What remains
 
-- Each heartbeat is three packets, since TCP acknowledges the grant before the next heartbeat. So a coordinator's machine carries 25,000 a second. With 272 workers, its tunnel took 0.6 to 0.9 cores for a fifth of that.
-  Fewer heartbeats need a longer lease.
+- Fewer heartbeats need a longer lease, which a worker chooses before it knows the cluster's size.
 - More than two racks' worth of stalled workers defers revocations to 3.6 s. Among 2,000 workers that is 1.6% of them.
 - An idle worker took about 0.034 cores 15 s after its job's start: sockets, heartbeats, Kafka's thread, compilers and the collector took 0.005 to 0.007 each, and tasks 0.004. No single change would reach 0.02, and none was tried.

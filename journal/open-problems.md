@@ -231,7 +231,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
 - **A small cluster takes [52% more CPU time](cost-since-release-0-4-1.md) for live input than release 0.4.1,** and a kill's worst row is 80 ms later. The cause is not known, and the figures in `docs/performance.md` precede it.
 - A coordinator's failover was measured [among 2,000 stubs](coordinator-shards.md#figures) without input, so its effect on events is not. After a pause, all workers reconnect, and a network thread reaches 59% for a second.
-- With 2,000 workers a coordinator's machine carries [25,000 small packets a second](coordinator-shards.md#what-remains), which has not run through a tunnel.
+- With 2,000 workers a coordinator's machine carries [20,000 small packets a second](coordinator-shards.md#packets), about 40% of the rate at which a tunnel delayed them by 350 ms.
 - The first [slow write](slow-state-writes.md) of `cluster/state` can still have six attempts. A recovery waits for a pending write of checkpoint records, and then for its own.
 - A control step of over 1.85 s can [stop grants](slow-state-writes.md#long-steps), and one of over 1 s does while the store does not answer.
 - With 2,000 workers, the first status and an overview that is not cached take 200 to 380 ms. `braid backup` still sends each worker a request for every poll.

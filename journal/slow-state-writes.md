@@ -29,3 +29,7 @@ A control step of over 1 s ended the grants, because only that thread learns of 
 Reads start every second, so a step may take 1.85 to 2.85 s, and a lease outlasts it by 600 ms more. `specs/takeover.pml` checks that, and fails with a longer validity. The longest step that was measured took 702 ms.
 
 A granter with reads of its own would have no limit. It was not built: it would read the whole object on each coordinator, and would let a coordinator that can no longer revoke anything look healthy.
+
+## A store that stores nothing
+
+In a later run MinIO collapsed under the tasks' requests, and no write of the state succeeded. The first warning came after 79 s, because a write fails only after six attempts, which now time out in pairs. Each slow failed attempt is now logged.

@@ -29,8 +29,8 @@ public record ControlSettings(
           TimeUnit.SECONDS.toNanos(5),
           TimeUnit.SECONDS.toNanos(3));
 
-  /** The budget of 8,000 heartbeats a second for each coordinator. */
-  private static final long HEARTBEAT_SPACING_NANOS = 125_000;
+  /** The budget of 6,667 heartbeats a second for each coordinator. Each takes three packets. */
+  private static final long HEARTBEAT_SPACING_NANOS = 150_000;
 
   /** A lease outlasts the loss of one heartbeat. */
   private static final int MIN_HEARTBEATS_PER_LEASE = 3;
@@ -48,7 +48,7 @@ public record ControlSettings(
     }
   }
 
-  /** Returns the time between a worker's heartbeats: 250 ms by default with 2,000 workers. */
+  /** Returns the time between a worker's heartbeats: 300 ms by default with 2,000 workers. */
   public long computeHeartbeatIntervalNanos(ClusterState state) {
     int workerCount = Math.max(state.getSessions().size(), state.getHeader().expectedWorkerCount());
     long budgetNanos = workerCount * HEARTBEAT_SPACING_NANOS;

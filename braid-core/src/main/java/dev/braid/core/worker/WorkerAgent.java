@@ -14,6 +14,7 @@ import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateRequest;
 import dev.braid.core.control.ControlMessage.StateUpdate;
 import dev.braid.core.control.ControlMessage.VersionNotice;
+import dev.braid.core.control.ControlSettings;
 import dev.braid.core.control.EncodedStatistics;
 import dev.braid.core.control.Envelope;
 import dev.braid.core.control.MessageCodec;
@@ -41,6 +42,7 @@ import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
 import dev.braid.state.store.StoreResources;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +73,7 @@ public final class WorkerAgent {
   private final Set<String> coordinatorAddresses;
 
   private final Set<PartitionCount> partitionCounts = new LinkedHashSet<>();
+  private final List<ControlMessage> pendingMeasurements = new ArrayList<>();
   private final Set<Long> preloadedTaskKeys = new TreeSet<>();
   private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
@@ -175,7 +178,7 @@ public final class WorkerAgent {
   public void reportLoad(LoadMeasurement measurement) {
     Session current = session;
     if (current != null) {
-      broadcastMessage(new ControlMessage.LoadReport(current.id(), measurement));
+      sendMeasurement(new ControlMessage.LoadReport(current.id(), measurement));
     }
   }
 
@@ -183,7 +186,7 @@ public final class WorkerAgent {
   public void reportStatistics(EncodedStatistics encodedTasks) {
     Session current = session;
     if (current != null && encodedTasks.bytes().length > 0) {
-      broadcastMessage(new ControlMessage.StatisticsReport(current.id(), encodedTasks));
+      sendMeasurement(new ControlMessage.StatisticsReport(current.id(), encodedTasks));
     }
   }
 
@@ -476,10 +479,22 @@ public final class WorkerAgent {
     }
   }
 
+  /** While heartbeats are at their budget, {@code report} shares the next one's packet. */
+  private void sendMeasurement(ControlMessage report) {
+    ControlSettings settings = environment.settings();
+    if (settings.computeHeartbeatIntervalNanos(state) > settings.heartbeatIntervalNanos()) {
+      pendingMeasurements.add(report);
+    } else {
+      broadcastMessage(report);
+    }
+  }
+
   /** Sends each observation once. Its origin repeats it for as long as it is true. */
   private void sendObservations(Session current) {
     partitionCounts.forEach(this::broadcastMessage);
     partitionCounts.clear();
+    pendingMeasurements.forEach(this::broadcastMessage);
+    pendingMeasurements.clear();
     // A worker that only a minority hears could not run the tasks, and is about to be revoked.
     if (!preloadedTaskKeys.isEmpty() && current.lease().isValid()) {
       broadcastMessage(new PreloadedTasks(current.id(), List.copyOf(preloadedTaskKeys)));

@@ -27,12 +27,12 @@ class ControlBudgetTest {
   }
 
   @Test
-  void heartbeatsKeepTheirBudgetAndASilentWorkerIsRevokedOnly100MillisecondsLater() {
+  void heartbeatsKeepTheirBudgetAndASilentWorkerIsRevokedOnly150MillisecondsLater() {
     cluster.assertHoldsFor(
         11_000, () -> cluster.workers.stream().allMatch(worker -> worker.agent.isReady()));
     TestWorker silent = cluster.workers.get(0);
     int heartbeatCount = 0;
-    for (int elapsedMillis = 0; elapsedMillis < 1_000; elapsedMillis += 10) {
+    for (int elapsedMillis = 0; elapsedMillis < 1_200; elapsedMillis += 10) {
       long receivedBytes = silent.receivedBytes;
       cluster.runFor(10);
       heartbeatCount += silent.receivedBytes > receivedBytes ? 1 : 0;
@@ -42,11 +42,11 @@ class ControlBudgetTest {
         .containsOnly(ControlSettings.DEFAULT.getMinSuspicionTimeoutNanos());
 
     long receivedBytes = silent.receivedBytes;
-    cluster.runUntil(() -> silent.receivedBytes > receivedBytes, 250);
+    cluster.runUntil(() -> silent.receivedBytes > receivedBytes, 300);
     cluster.network.cutLinks((sender, receiver) -> sender == silent);
 
     assertThat(cluster.runUntil(() -> countActiveSessions() < WORKER_COUNT, 2_000))
-        .isBetween(1_130L, 1_250L);
+        .isBetween(1_180L, 1_300L);
   }
 
   @Test
@@ -132,19 +132,40 @@ class ControlBudgetTest {
     SessionHealth health = new SessionHealth(1, 0);
     health.recordHeartbeat(createHeartbeat(0), state, 0);
 
-    health.recordHeartbeat(createHeartbeat(410), state, TestScheduler.toNanos(410));
-    assertThat(health.countFaultSigns(TestScheduler.toNanos(410))).isZero();
-    assertThat(health.isRecent(TestScheduler.toNanos(410 + 690))).isTrue();
-    assertThat(health.isRecent(TestScheduler.toNanos(410 + 700))).isFalse();
+    health.recordHeartbeat(createHeartbeat(460), state, TestScheduler.toNanos(460));
+    assertThat(health.countFaultSigns(TestScheduler.toNanos(460))).isZero();
+    assertThat(health.isRecent(TestScheduler.toNanos(460 + 740))).isTrue();
+    assertThat(health.isRecent(TestScheduler.toNanos(460 + 750))).isFalse();
 
-    health.recordHeartbeat(createHeartbeat(830), state, TestScheduler.toNanos(830));
-    assertThat(health.countFaultSigns(TestScheduler.toNanos(830))).isOne();
+    health.recordHeartbeat(createHeartbeat(930), state, TestScheduler.toNanos(930));
+    assertThat(health.countFaultSigns(TestScheduler.toNanos(930))).isOne();
   }
 
   private static ControlMessage.Heartbeat createHeartbeat(long sendMillis) {
     SendTime sendTime = new SendTime(TestScheduler.toNanos(sendMillis), sendMillis);
     return new ControlMessage.Heartbeat(
         1, sendTime, 0, 0, WorkerHealth.NORMAL, LeaseStatus.UNKNOWN);
+  }
+
+  @Test
+  void loadReportWaitsForTheNextHeartbeat() {
+    TestWorker worker = cluster.workers.get(0);
+    List<Long> sendNanos = new ArrayList<>();
+    cluster.network.cutLinks(
+        (sender, receiver) -> {
+          if (sender == worker) {
+            sendNanos.add(cluster.scheduler.getNanos());
+          }
+          return false;
+        });
+    cluster.runUntil(() -> !sendNanos.isEmpty(), 300);
+    cluster.runFor(100);
+    sendNanos.clear();
+
+    worker.reportLoad(task -> 0);
+    cluster.runFor(300);
+
+    assertThat(sendNanos).hasSize(2).containsOnly(sendNanos.get(0));
   }
 
   private long countReceivedBytes() {

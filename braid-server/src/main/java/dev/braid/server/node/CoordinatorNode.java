@@ -43,7 +43,7 @@ public final class CoordinatorNode {
   private static final int SUBMISSION_THREAD_COUNT = 4;
   private static final int STOP_CHECK_THREAD_COUNT = 4;
 
-  /** One loop for every two cores. With four, each answers at most 2,000 heartbeats a second. */
+  /** One loop for every two cores. With four, each answers about 1,700 heartbeats a second. */
   private static final int NETWORK_LOOP_COUNT =
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
 

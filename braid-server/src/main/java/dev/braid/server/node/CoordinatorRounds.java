@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 final class CoordinatorRounds {
   private static final long SPACING_PER_WORKER_NANOS = 20_000;
 
-  /** It is reached with 250 workers. With 2,000, 40 heartbeats arrive in this time. */
+  /** It is reached with 250 workers. With 2,000, 33 heartbeats arrive in this time. */
   private static final long MAX_SPACING_NANOS = 5_000_000;
 
   /** Below this, too few heartbeats would share an iteration. */

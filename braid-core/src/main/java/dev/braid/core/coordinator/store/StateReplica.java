@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -233,6 +234,7 @@ public final class StateReplica {
     writeStartNanos = clock.getNanos();
     writeBaseVersion = change.baseVersion();
     writeTimeoutNanos = writeTimeout.computeNanos(writeStartNanos);
+    long startNanos = writeStartNanos;
     String expectedTag = tag;
     byte[] content = stored.encodeObject();
     this.<Optional<String>>createRequest(
@@ -246,7 +248,10 @@ public final class StateReplica {
                           newTag.ifPresent(storedTag -> handleStoredChange(change, storedTag));
                           reply.handleSuccess(newTag);
                         },
-                        reply::handleFailure)),
+                        failure -> {
+                          maybeLogSlowFailure(change, startNanos, failure);
+                          reply.handleFailure(failure);
+                        })),
             Callback.of(newTag -> handleWriteEnd(change), this::handleWriteFailure))
         .sendRequest(writeTimeoutNanos);
   }
@@ -277,6 +282,19 @@ public final class StateReplica {
       readBeforeWrite = requestRead();
     }
     listener.handleRequestEnd();
+  }
+
+  /** The attempts of one write can time out for over a minute before the write itself fails. */
+  private void maybeLogSlowFailure(StateChange change, long startNanos, Exception failure) {
+    long ageNanos = clock.getNanos() - startNanos;
+    if (state.canApply(change) && ageNanos >= settings.getStorePollIntervalNanos()) {
+      LOG.warn(
+          "Version {} of {} is not stored after {} ms: {}",
+          change.version(),
+          StoredState.OBJECT_NAME,
+          TimeUnit.NANOSECONDS.toMillis(ageNanos),
+          failure.toString());
+    }
   }
 
   /** The write may still take effect. A later read finds it, or a later write excludes it. */
