@@ -12,6 +12,8 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The version check after an election that has lost no input. See {@link TruncationScheduleTest}.
@@ -99,13 +101,17 @@ class VersionCheckScheduleTest {
   }
 
   /** Each scan takes 250 ms, so the whole check outlasts the timeout of 1 s. */
-  @Test
-  void readsWaitWhileTheCheckMakesProgress() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsWaitWhileTheCheckMakesProgress(boolean losesStatuses) {
     job.produceColdEvents(0, 200);
     job.simulation.runFor(3 * SECOND);
     var scans = job.holdKafkaRequests(job.sink, "scan");
     restartAfterElection(SOURCE, job.owner);
     job.runUntilHeld(scans);
+    // Without the owner's statuses, its source does not report that progress back.
+    var statuses =
+        job.holdPackets(MessageType.DELTA_STATUS, losesStatuses ? List.of(job.owner) : List.of());
 
     for (int round = 0; round < 16; round++) {
       job.assertKeyStaysUnavailable(250 * MILLISECOND);
@@ -115,6 +121,7 @@ class VersionCheckScheduleTest {
     }
 
     scans.releaseItems();
+    statuses.dropItems();
     job.assertConverges();
   }
 
