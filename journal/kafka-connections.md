@@ -42,6 +42,7 @@ A heartbeat says whether its worker probes, and only those workers count as evid
 
 ## What remains
 
-- Every worker warms its Kafka client up once for each job, and gets one answer to a probe. Without that, a moved source would first load its classes.
+- A worker warms its Kafka client up once for each job, or a moved source would first load its classes. That opens about 18 connections, so small workers skip it where larger ones get all sources and sinks.
+  Their one probe still opens three, which close after five minutes. The saving was not measured on a cluster.
 - A worker outside the sample can get a source or sink although it is cut off from Kafka. It loses that task after 5 s.
 - If most of the probing workers are cut off, that counts as an outage, even if they are a minority of the cluster.

@@ -125,10 +125,18 @@ public final class KafkaConnectors implements AutoCloseable {
     }
   }
 
+  /** Lets {@link #probeBrokers} reach the job's Kafka clusters, and sends no request. */
+  public void prepareProbes(JobTopology job) {
+    getInputClient(job, 0);
+    for (int sink = 0; sink < job.results().size(); sink++) {
+      getResultClient(job, sink);
+    }
+  }
+
   /**
    * Runs {@code onAnswer}, on any thread, if a broker answers a request. Without an earlier {@link
-   * #warmUp} of a job that uses {@code bootstrapServers}, it sends none. A quota can delay the
-   * request by seconds, so a recent throttled response counts too.
+   * #warmUp} or {@link #prepareProbes} of a job that uses {@code bootstrapServers}, it sends none.
+   * A quota can delay the request by seconds, so a recent throttled response counts too.
    */
   public void probeBrokers(String bootstrapServers, Runnable onAnswer) {
     ClientThread thread = selectThread(bootstrapServers);
@@ -140,7 +148,7 @@ public final class KafkaConnectors implements AutoCloseable {
                   System.nanoTime() + SILENCE_SAMPLE_LIFETIME_NANOS, thread.pollSilenceMillis()));
           TopicClient client = findClient(bootstrapServers);
           if (client != null
-              && client.metadata().listLiveBrokers().stream()
+              && client.metadata().listProbedBrokers().stream()
                   .anyMatch(thread::hasRecentThrottledResponse)) {
             // Probes would add requests faster than a throttled class sends them.
             onAnswer.run();
@@ -187,10 +195,8 @@ public final class KafkaConnectors implements AutoCloseable {
 
   private KafkaResultWriter openWriter(
       JobTopology job, TaskId sinkTask, Executor loop, Supplier<TopicClaim> claim) {
-    SinkPlan sink = job.plan().sinks().get(sinkTask.stage());
     ResultTopic topic = job.results().get(sinkTask.stage());
-    TopicClient client =
-        getClient(sink.bootstrapServers(), sink.topic(), topic.topicId(), topic.clusterId());
+    TopicClient client = getResultClient(job, sinkTask.stage());
     KafkaResultWriter writer =
         new KafkaResultWriter(
             client,
@@ -234,6 +240,12 @@ public final class KafkaConnectors implements AutoCloseable {
         source.listTopics().get(topicIndex),
         job.input().listTopicIds().get(topicIndex),
         job.input().clusterId());
+  }
+
+  private TopicClient getResultClient(JobTopology job, int sinkIndex) {
+    SinkPlan sink = job.plan().sinks().get(sinkIndex);
+    ResultTopic topic = job.results().get(sinkIndex);
+    return getClient(sink.bootstrapServers(), sink.topic(), topic.topicId(), topic.clusterId());
   }
 
   private synchronized TopicClient getClient(

@@ -39,6 +39,8 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,36 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Brokers that answer, but have stale metadata or belong to another cluster. */
 class MisleadingBrokerTest {
   @AutoClose private final ClientThread thread = ClientThread.startThread(Map.of());
+
+  @Test
+  void probeFailsTheRequestsToASilentBrokerOnceKafkaNoLongerListsIt() throws Exception {
+    try (FakeBroker survivor = new FakeBroker(0);
+        FakeBroker silent = new FakeBroker(1)) {
+      survivor.liveBrokers.add(silent.node);
+      TopicClient client = survivor.createClient(thread);
+      thread.submitOperation(() -> client.metadata().refreshLeaders()).get(60, SECONDS);
+      silent.resumption = new CompletableFuture<>();
+      CompletableFuture<?> request =
+          thread.submitOperation(
+              () ->
+                  thread.sendRequest(
+                      silent.node,
+                      new ApiVersionsRequest.Builder(),
+                      ApiVersionsResponse.class,
+                      /* timeoutMillis= */ Integer.MAX_VALUE));
+
+      survivor.liveBrokers.remove(silent.node);
+      waitUntil(
+          () -> {
+            thread.submitOperation(client.metadata()::probeBrokers).get(60, SECONDS);
+            return request.isDone();
+          });
+
+      assertThatThrownBy(request::join)
+          .hasCauseInstanceOf(RetriableException.class)
+          .hasMessageContaining("has left the cluster");
+    }
+  }
 
   @Test
   void brokerOfAnotherClusterNeitherDeniesNorDescribesTheTopic() throws Exception {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClusterLoad {
   /** From this many workers on, sources get workers of their own, which bounds the connections. */
-  private static final int LARGE_CLUSTER_WORKER_COUNT = 256;
+  static final int LARGE_CLUSTER_WORKER_COUNT = 256;
 
   /** Utilizations within one such step count as equal, so that noise does not override counts. */
   private static final double UTILIZATION_STEP = 0.1;

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * The few workers of a large cluster that run sources, and no owners. One that has a source is
  * connected to all workers, so each is a spare for the others. See journal/source-pool.md.
  */
-final class SourcePool {
+public final class SourcePool {
   private static final int MIN_SIZE = 32;
   private static final int WORKERS_PER_MEMBER = 20;
 
@@ -79,6 +79,21 @@ final class SourcePool {
     }
     List<WorkerLoad> others = candidates.stream().filter(worker -> !contains(worker)).toList();
     receivers = 2 * others.size() >= candidates.size() ? others : candidates;
+  }
+
+  /**
+   * Returns whether larger workers will get all of {@code sourceCount} sources and the sinks, so
+   * that one with {@code loopCount} loops needs no Kafka client unless many of those fail.
+   */
+  public static boolean excludesWorker(
+      List<WorkerSession> sessions, int loopCount, int sourceCount) {
+    long largerCount =
+        sessions.stream().filter(each -> each.registration().loopCount() > loopCount).count();
+    long smallerCount =
+        sessions.stream().filter(each -> each.registration().loopCount() < loopCount).count();
+    return sessions.size() >= ClusterLoad.LARGE_CLUSTER_WORKER_COUNT
+        && 2 * Math.max(largerCount, smallerCount) < sessions.size()
+        && 2 * Math.min(largerCount, sourceCount) >= MIN_SIZE;
   }
 
   /**

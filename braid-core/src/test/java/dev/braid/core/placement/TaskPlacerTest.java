@@ -85,6 +85,22 @@ class TaskPlacerTest extends PlacementFixture {
   }
 
   @Test
+  void onlySmallWorkersBesideEnoughLargeOnesSkipTheKafkaWarmUp() {
+    addWorkers(300, 40, 1);
+    addWorkers(15, 15, 4);
+    assertThat(SourcePool.excludesWorker(state.listActiveSessions(), 1, 128)).isFalse();
+
+    addWorkers(1, 1, 4);
+    addJob(128, 600);
+
+    assertThat(SourcePool.excludesWorker(state.listActiveSessions(), 1, 128)).isTrue();
+    assertThat(SourcePool.excludesWorker(state.listActiveSessions(), 4, 128)).isFalse();
+    assertThat(SourcePool.excludesWorker(state.listActiveSessions(), 1, 15)).isFalse();
+    assertThat(state.listPlacements())
+        .allMatch(task -> usesKafka(task.task()) == (task.session() > 300));
+  }
+
+  @Test
   void largeClusterPacksSourcesOnItsLargestWorkers() {
     addWorkers(300, 40, 1);
     addWorkers(32, 32, 4);

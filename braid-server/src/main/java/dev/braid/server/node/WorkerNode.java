@@ -23,6 +23,7 @@ import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.JobState;
+import dev.braid.core.placement.SourcePool;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.core.schema.SchemaConnectors;
 import dev.braid.core.schema.SchemaEnvironment;
@@ -307,7 +308,19 @@ public final class WorkerNode {
       updateExitReport();
       verifyStoreOnce();
       offsetCommitter.handleAssignment();
-      background.execute(() -> assignment.jobs().forEach(job -> kafka.warmUp(job.getTopology())));
+      background.execute(() -> assignment.jobs().forEach(job -> prepareKafka(job.getTopology())));
+    }
+  }
+
+  /** A warm-up opens about 18 connections, which thousands of workers would never use. */
+  private void prepareKafka(JobTopology job) {
+    if (SourcePool.excludesWorker(
+        agent.getClusterState().listActiveSessions(),
+        taskLoops.getLoopCount(),
+        job.countSources())) {
+      kafka.prepareProbes(job);
+    } else {
+      kafka.warmUp(job);
     }
   }
 

@@ -51,6 +51,9 @@ final class BrokerConnections {
   /** The longest throttle of a request quota, with a broker's default settings. */
   private static final long RECENT_THROTTLE_MILLIS = 1000;
 
+  /** Exceeds a long poll, so a running broker answers one of its requests within this time. */
+  private static final long MIN_SILENCE_MILLIS = 1000;
+
   /** {@code connectedBeforeNanos} excludes the connections that were established later. */
   private record Request(
       RequestClass requestClass,
@@ -121,6 +124,7 @@ final class BrokerConnections {
   private int handshakeTimeoutCount;
 
   private long lastSubmissionMillis;
+  private long lastResponseMillis = getNowMillis();
   private long throttledResponseMillis = Long.MIN_VALUE;
 
   /** Why the broker was last unreachable, or null if it has answered since. */
@@ -303,10 +307,7 @@ final class BrokerConnections {
         }
         connection.hasStartedTransfer = true;
       } else if (nowMillis - connection.progressMillis > request.timeoutMillis()) {
-        detachRequest(connection, createTimeoutFailure(request));
-        connections.remove(connection);
-        connection.closeMillis = nowMillis + LATE_RESPONSE_TIMEOUT_MILLIS;
-        stalledConnections.add(connection);
+        abandonRequest(connection, createTimeoutFailure(request));
       }
     }
     for (Connection connection : List.copyOf(stalledConnections)) {
@@ -324,6 +325,21 @@ final class BrokerConnections {
         failRequest(request, createTimeoutFailure(request));
       }
     }
+  }
+
+  /** Fails all requests before their timeouts, unless the broker has just answered one. */
+  void failRequestsIfSilent() {
+    if (getNowMillis() - lastResponseMillis < MIN_SILENCE_MILLIS) {
+      return;
+    }
+    Exception failure =
+        new TimeoutException("Kafka broker " + address + " is silent, and has left the cluster");
+    connections.stream()
+        .filter(connection -> connection.request != null)
+        .toList()
+        .forEach(connection -> abandonRequest(connection, failure));
+    queuedRequests.forEach(request -> failRequest(request, failure));
+    queuedRequests.clear();
   }
 
   /** Closes all connections, and fails the requests in flight. */
@@ -429,6 +445,7 @@ final class BrokerConnections {
 
   private void handleResponse(Connection connection, ClientResponse response) {
     if (response.hasResponse()) {
+      lastResponseMillis = response.receivedTimeMs();
       silence.recordResponse(response.responseBody().throttleTimeMs(), response.receivedTimeMs());
       // The broker runs, so a connection that stays silent has a fault of its own.
       long closeMillis = response.receivedTimeMs() + ClientThread.REQUEST_TIMEOUT_MILLIS;
@@ -474,6 +491,14 @@ final class BrokerConnections {
     } else {
       closeConnection(connection);
     }
+  }
+
+  /** Fails the connection's request, and keeps the connection open for its response. */
+  private void abandonRequest(Connection connection, Exception failure) {
+    detachRequest(connection, failure);
+    connections.remove(connection);
+    connection.closeMillis = getNowMillis() + LATE_RESPONSE_TIMEOUT_MILLIS;
+    stalledConnections.add(connection);
   }
 
   private void abortConnection(Connection connection, Exception failure) {

@@ -164,6 +164,14 @@ public final class ClientThread implements Executor, AutoCloseable {
     return connections.isFailing(broker);
   }
 
+  /**
+   * Declares that Kafka no longer lists {@code broker}. If it is silent too, its requests fail
+   * soon, so that their retries reach the new leaders without waiting for a timeout.
+   */
+  public void handleDepartedBroker(Node broker) {
+    execute(() -> connections.failRequestsIfSilent(broker));
+  }
+
   /** Returns true if a response of {@code broker} in the last second had a throttle time. */
   public boolean hasRecentThrottledResponse(Node broker) {
     return connections.hasRecentThrottledResponse(broker);

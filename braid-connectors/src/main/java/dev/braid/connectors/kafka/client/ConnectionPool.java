@@ -42,6 +42,13 @@ final class ConnectionPool {
     return connections != null && connections.isFailing();
   }
 
+  void failRequestsIfSilent(Node broker) {
+    BrokerConnections connections = brokersByAddress.get(ClientThread.formatAddress(broker));
+    if (connections != null) {
+      connections.failRequestsIfSilent();
+    }
+  }
+
   boolean hasRecentThrottledResponse(Node broker) {
     BrokerConnections connections = brokersByAddress.get(ClientThread.formatAddress(broker));
     return connections != null && connections.hasRecentThrottledResponse();

@@ -52,6 +52,11 @@ final class BrokerDirectory {
     return liveBrokers;
   }
 
+  /** Returns the live brokers, or the last respondent while no response has listed those. */
+  List<Node> listProbedBrokers() {
+    return liveBrokers.isEmpty() && lastRespondent != null ? List.of(lastRespondent) : liveBrokers;
+  }
+
   @Nullable Node findBroker(int id) {
     return brokersById.get(id);
   }

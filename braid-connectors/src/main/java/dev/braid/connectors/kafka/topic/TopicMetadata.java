@@ -149,6 +149,11 @@ public final class TopicMetadata {
     return brokers.listLiveBrokers();
   }
 
+  /** Returns the brokers that may delay {@link #probeBrokers} by a throttle. */
+  public List<Node> listProbedBrokers() {
+    return brokers.listProbedBrokers();
+  }
+
   Set<Integer> getExpectedBrokerIds() {
     return expectedBrokerIds;
   }
@@ -223,8 +228,19 @@ public final class TopicMetadata {
         .thenApply(
             response -> {
               identity.checkCluster(broker, response.clusterId());
+              handleDepartedBrokers(response);
               return response;
             });
+  }
+
+  /** A broker that has stopped silently closes no connection, but every probe can reveal it. */
+  private void handleDepartedBrokers(MetadataResponse response) {
+    for (Node broker : brokers.listLiveBrokers()) {
+      if (!response.brokersById().containsKey(broker.id())) {
+        client.handleDepartedBroker(broker);
+        leaders.invalidateResult();
+      }
+    }
   }
 
   private void mergeAllPartitions(MetadataResponse response) {
