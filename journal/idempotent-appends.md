@@ -56,7 +56,17 @@ and the old leader returns without a restart, all while one request is paused or
 
 `bin/braid-benchmark burst --rate 3000 --burst-rate 10000 --warm-up 10s --steady 8s --burst 4s --replication-round 100ms --result-partitions 32 --parallelism 32`, on four cores. Every run was exact.
 
-| Version | Steady p50 / p99 / max, ms | Burst p50 / p99 / max, ms |
+| Version, in the order of the runs | Steady p50 / p99 / max, ms | Burst p50 / p99 / max, ms |
 | --- | --- | --- |
+| Appends (a180eeab), on five brokers in place of three | 347 / 680 / 876 | 278 / 513 / 653 |
 | Transactions | 1,249 / 1,939 / 2,340 | 1,273 / 1,838 / 1,985 |
-| Appends, on five brokers in place of three | 347 / 680 / 876 | 278 / 513 / 653 |
+| Appends | 246 / 456 / 631 | 232 / 366 / 422 |
+| Transactions | 1,165 / 1,936 / 2,231 | |
+| Appends | 229 / 388 / 474 | |
+| Transactions | 1,160 / 1,885 / 2,141 | |
+| Appends | 220 / 382 / 480 | |
+
+The last four runs paused a broker in place of the burst. The rounds of 100 ms are artificial, so the gain on a fast Kafka is smaller.
+
+In the run with 40,000 tasks on real machines, the topics' median was about 90 ms above that over HTTP, where it had been about 300. Their p99 was 0.9 to 1.5 s in the intervals without a lost machine, and 2.2 and 3.0 s
+in the first ten seconds. Those two runs differ in much else.

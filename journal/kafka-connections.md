@@ -40,6 +40,13 @@ A heartbeat says whether its worker probes, and only those workers count as evid
 
 `KafkaProbeSampleTest` counts the probing workers among 120 simulated ones: at most 40, where all did before. No real cluster of over 32 workers has run with this.
 
+## A broker that stops silently
+
+Its requests waited for their timeouts of 3 or 5 s, wherever Kafka's failover fell between those. Each probe lists the live brokers, so the requests to a silent one now fail as soon as it is missing there.
+
+One of three brokers was paused for 16 s of a window of 22 s. The sinks wrote 14.9 and 13.3 times a second in that window before, and 15.1 and 17.8 times after, against about 35 without a fault.
+So one pair shows no gain, and the other about 2.5 s. The probes' delays were 16 s in all four runs, probably because the benchmark's own consumer waits for that broker.
+
 ## What remains
 
 - A worker warms its Kafka client up once for each job, or a moved source would first load its classes. That opens about 18 connections, so small workers skip it where larger ones get all sources and sinks.
