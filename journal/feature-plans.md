@@ -23,15 +23,6 @@ In an owner's row the sinks' marks follow the view's words, and in a partial tas
 Order: (1) store the layout, and restart receivers and sinks in place, so that they accept both widths; (2) each source proposes a start offset at or above its emit limit, as `RuleSwitch` and `RuleSwitchPlanner` do; (3) the evaluator
 emits neutral values before it. `ValueHash` already keeps sinks from repeating a version. Report the offsets as `RuleSwitchReport` does. `OutputChanges.appendsColumns` is where the update is recognized.
 
-## Deduplication
-It goes through a topic: one job writes the first copy of each id, and a second job counts that topic.
-1. SQL: `SELECT DISTINCT ON (id) *` gives a view with one blob (the payload), the last copy's time, a required retention and exactly one sink. No HTTP reads, rankings, added sinks or imports (`ImportedColumns.listColumns`).
-2. `BatchBuilder`: an empty hot set for that view, so the key is never split.
-3. `SinkOutput`: send a row only without `is_written`; a confirmation sets it and clears the blob. The row's merge must keep the flag, so it needs a `RowMerger` of its own.
-4. `ResultEncoder`/`SnapshotFilter`: omit every key found in the topic, whatever its value. Never `resendAllRows`: stop the job if the topic lost records. `cleanup.policy=delete` in `TopicAdministrator`.
-5. Expiry: `Horizon` takes the time from the key (`KeyTime`), but here it is in the row. That is the largest piece: it needs a row-based expiry in `RowExpirer` and compaction, held back by unconfirmed keys.
-6. A Promela model, mutations and a simulation checker (each id once in the topic, with a payload of one of its copies) before it lands.
-
 ## What rankings and prefixes lack
 - Seeds with rankings or distributed views in `SeedRun`. Only `RankingScheduleTest` and `PrefixScheduleTest` (14 seeds with random faults) cover them.
 - Mutations for `RankingMerger.checkReport` and for `KeyCodec.restoreHeader` in `TopicScan`.

@@ -106,7 +106,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## SQL
 
-- Deduplication, dropping a view or sink, and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
+- Dropping a view or sink and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
+- A job with `DISTINCT ON` cannot be rescaled, take over its topic or continue after the topic has lost records. It costs about 30 us of CPU for each record, most of it in the store. The ids of a backlog stay in the store until later input compacts their runs.
 - An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
 - The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
 - The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.

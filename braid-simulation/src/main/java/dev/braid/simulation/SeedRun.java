@@ -58,6 +58,9 @@ public record SeedRun(
   /** Every seed from this one on, and its negation, rescales the job during the faults. */
   static final long FIRST_RESCALE_SEED = 3_000_000_000L;
 
+  /** The seeds from this one up to {@link #FIRST_APPEND_SEED} run a {@link DeduplicationJob}. */
+  static final long FIRST_DEDUPLICATION_SEED = 700_000_000;
+
   private static final int SEEDS_PER_RUN_WITH_ALL_AGGREGATES = 4;
   private static final int SEEDS_PER_RUN_WITH_WINDOWS = 5;
   private static final int SEEDS_PER_RUN_WITH_LIFE_CYCLE = 3;
@@ -80,7 +83,9 @@ public record SeedRun(
     boolean hasWindows =
         Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2 && Math.abs(seed) < FIRST_RESCALE_SEED;
     try {
-      if (seed >= FIRST_FAILOVER_SEED && seed < FIRST_OVERLAP_SEED) {
+      if (seed >= FIRST_DEDUPLICATION_SEED && seed < FIRST_APPEND_SEED) {
+        DeduplicationJob.runSeed(seed, context);
+      } else if (seed >= FIRST_FAILOVER_SEED && seed < FIRST_OVERLAP_SEED) {
         runFailovers(seed, context, hasAllAggregates, hasWindows);
       } else {
         runPhases(

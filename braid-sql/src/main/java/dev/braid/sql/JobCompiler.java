@@ -158,6 +158,10 @@ public final class JobCompiler {
     if (source == null || views.isEmpty()) {
       throw tokens.createError("a job needs a CREATE SOURCE and a CREATE MATERIALIZED VIEW");
     }
+    String conflict = DistinctOnClause.findConflict(views, sinks, rankings);
+    if (conflict != null) {
+      throw tokens.createError(conflict);
+    }
     return new JobPlan(source.plan(), List.copyOf(views), List.copyOf(sinks))
         .withRankings(rankings);
   }
@@ -314,14 +318,17 @@ public final class JobCompiler {
                 stored.source().timestampUnit(),
                 new TimeZones(stored.plan()));
     try {
+      Query ids = DistinctOnClause.readQuery(tokens, input.plan().name(), retentionMillis);
+      if (ids != null && distribution != null) {
+        throw new JobFileException(start, "a view with DISTINCT ON cannot have DISTRIBUTED BY");
+      }
+      Query query = ids != null ? ids : Query.readQuery(tokens, retentionMillis);
+      ViewPlanner planner =
+          new ViewPlanner(query, input, dialect, parameters, loadFunctions(stored, start));
       ViewPlan view =
-          ViewPlanner.planView(
-              name,
-              Query.readQuery(tokens, retentionMillis),
-              input,
-              parameters,
-              loadFunctions(stored, start),
-              dialect);
+          ids != null
+              ? planner.planDeduplication(name, retentionMillis)
+              : planner.planAggregation(name);
       views.add(distribution == null ? view : distribution.applyTo(view));
     } catch (StackOverflowError error) {
       throw createComplexityError(name, start);

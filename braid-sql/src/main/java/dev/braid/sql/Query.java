@@ -129,6 +129,7 @@ record Query(
             case "JOIN" ->
                 ", except as CROSS JOIN UNNEST(array) or LEFT JOIN UNNEST(array) ON TRUE";
             case "ORDER BY", "LIMIT" -> RankingClause.formatAdvice();
+            case "DISTINCT" -> "; to remove duplicate records, " + DistinctOnClause.USAGE;
             default -> "";
           };
       throw tokens.createError(clause + " is not supported" + advice);

@@ -2,9 +2,12 @@ package dev.braid.sql;
 
 import static dev.braid.sql.JobFileException.quoteText;
 
+import dev.braid.core.accumulator.RecordCopy;
+import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.KeyColumn;
+import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
@@ -27,6 +30,7 @@ final class ViewPlanner {
   private static final int MAX_BLOB_COUNT = 16;
 
   private final Query query;
+  private final int languageVersion;
   private final FromPlanner.Relation relation;
   private final ColumnScope scope;
   private final ExpressionTranslator translator;
@@ -38,7 +42,7 @@ final class ViewPlanner {
   private final List<KeyColumn> keyColumns = new ArrayList<>();
   private final Set<String> outputNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  private ViewPlanner(
+  ViewPlanner(
       Query query,
       DeclaredSource source,
       Dialect dialect,
@@ -46,6 +50,7 @@ final class ViewPlanner {
       Map<String, DeclaredFunction> functions)
       throws JobFileException {
     this.query = query;
+    languageVersion = dialect.languageVersion();
     FromPlanner from = new FromPlanner(source, dialect, parameters, functions);
     relation = from.planRelation(query);
     scope = relation.scope();
@@ -55,21 +60,37 @@ final class ViewPlanner {
         from.createTranslator(scope, new AggregateTranslator(translator, row, functions, dialect));
   }
 
-  static ViewPlan planView(
-      String name,
-      Query query,
-      DeclaredSource source,
-      JobParameters parameters,
-      Map<String, DeclaredFunction> functions,
-      Dialect dialect)
-      throws JobFileException {
-
-    return new ViewPlanner(query, source, dialect, parameters, functions)
-        .buildPlan(name, dialect.languageVersion());
+  /**
+   * Plans a {@link DistinctOnClause}. Its row has the number of copies, the time of the last
+   * confirmation, which only the owner sets, and one record. Only {@code braid run} prints it.
+   */
+  ViewPlan planDeduplication(String name, long retentionMillis) throws JobFileException {
+    List<OutputColumn> outputColumns = new ArrayList<>();
+    for (Syntax entry : query.groupBy()) {
+      TypedExpression id = translator.translateValue(entry);
+      if (!(id.expression() instanceof Expression.ColumnReference)
+          || scope.isNullable(id.expression())) {
+        throw entry.createError(
+            entry.quoteText()
+                + " in DISTINCT ON must be a column with NOT NULL, or all records without an id would count as copies of one");
+      }
+      addKeyColumn(entry, id);
+      int index = keyColumns.size() - 1;
+      outputColumns.add(new OutputColumn.Key(keyColumns.get(index).name(), index));
+    }
+    Expression record = Expression.Call.of(Operation.STORE_RECORD, new Expression.RecordValue());
+    return new ViewPlan(
+        name,
+        new RowLayout(1, 0, 1, 0, List.of(new RecordCopy(retentionMillis))),
+        relation.filter(),
+        keyColumns,
+        List.of(new Aggregate(Aggregate.Function.BLOB, record, Expression.TRUE, 0)),
+        outputColumns,
+        /* window= */ null,
+        languageVersion);
   }
 
-  private ViewPlan buildPlan(String name, int languageVersion) throws JobFileException {
-
+  ViewPlan planAggregation(String name) throws JobFileException {
     addKeyColumns();
     List<TypedExpression> values =
         outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());

@@ -47,6 +47,21 @@ record CleanupSettings(@Nullable WindowPlan window, Config config) {
         RETENTION_BYTES_CONFIG, UNLIMITED);
   }
 
+  /** Returns the settings of a new topic for a view with DISTINCT ON. */
+  static Map<String, String> createEventDefaults() {
+    return Map.of(
+        CLEANUP_POLICY_CONFIG,
+        CLEANUP_POLICY_DELETE,
+        RETENTION_MS_CONFIG,
+        Long.toString(EXPIRED_ROW_RETENTION.toMillis()),
+        RETENTION_BYTES_CONFIG,
+        UNLIMITED);
+  }
+
+  boolean isCompacting() {
+    return getValue(CLEANUP_POLICY_CONFIG).contains(CLEANUP_POLICY_COMPACT);
+  }
+
   /**
    * Returns the settings to change. A topic that only inherits the broker's settings gets the
    * defaults. A compacted topic of a windowed view also gets the policy {@code delete}, without

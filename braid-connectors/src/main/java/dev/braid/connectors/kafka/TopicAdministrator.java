@@ -258,6 +258,40 @@ public final class TopicAdministrator {
       int defaultPartitionCount,
       int maxTaskCount)
       throws TopicException {
+    return prepareTopic(
+        source, CleanupSettings.createDefaults(window), sink, defaultPartitionCount, maxTaskCount);
+  }
+
+  /**
+   * Like {@link #prepareResultTopic}, for a view with DISTINCT ON. Its topic is the input of
+   * another job, so it must not be compacted.
+   */
+  public ResultTopic prepareEventTopic(SourcePlan source, SinkPlan sink, int defaultPartitionCount)
+      throws TopicException {
+    ResultTopic topic =
+        prepareTopic(
+            source,
+            CleanupSettings.createEventDefaults(),
+            sink,
+            defaultPartitionCount,
+            defaultPartitionCount);
+    try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
+      if (new CleanupSettings(null, session.describeConfig()).isCompacting()) {
+        throw TopicException.ofRefusal(
+            "Result topic '%s' of a view with DISTINCT ON needs cleanup.policy=delete"
+                .formatted(sink.topic()));
+      }
+    }
+    return topic;
+  }
+
+  private ResultTopic prepareTopic(
+      SourcePlan source,
+      Map<String, String> defaultSettings,
+      SinkPlan sink,
+      int defaultPartitionCount,
+      int maxTaskCount)
+      throws TopicException {
     try (AdminSession session = openSession(sink.bootstrapServers(), sink.topic())) {
       int transactionVersion = session.describeTransactionVersion();
       if (transactionVersion < REQUIRED_TRANSACTION_VERSION) {
@@ -274,9 +308,7 @@ public final class TopicAdministrator {
       if (topic == null) {
         topic =
             session.createTopic(
-                defaultPartitionCount,
-                describeReplication(source),
-                CleanupSettings.createDefaults(window));
+                defaultPartitionCount, describeReplication(source), defaultSettings);
       }
       session.checkElectionSetting();
 

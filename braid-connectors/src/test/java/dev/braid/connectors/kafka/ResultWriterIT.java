@@ -356,6 +356,25 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
       assertThat(scanValues(writer, start, end)).containsExactly("c");
       assertThat(scanValues(writer, start, new long[] {1})).isEmpty();
+      ResultWriter.RecordVisitor strictVisitor =
+          new ResultWriter.RecordVisitor() {
+            @Override
+            public void visitRecord(byte[] key, byte[] value) {}
+
+            @Override
+            public boolean needsAllRecords() {
+              return true;
+            }
+          };
+      CompletableFuture<Long> strictScan = new CompletableFuture<>();
+      writer.scanRecords(
+          start,
+          end,
+          strictVisitor,
+          Callback.of(strictScan::complete, strictScan::completeExceptionally));
+      assertThatThrownBy(strictScan::get)
+          .hasCauseInstanceOf(PermanentFailureException.class)
+          .hasMessageContaining("but are still needed");
       producer.abortTransaction();
     }
   }

@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TextSelection.class, name = "text"),
   @JsonSubTypes.Type(value = DistinctSketch.class, name = "distinct"),
   @JsonSubTypes.Type(value = PercentileSketch.class, name = "percentile"),
+  @JsonSubTypes.Type(value = RecordCopy.class, name = "record"),
   @JsonSubTypes.Type(value = UserAccumulator.class, name = "user")
 })
 public sealed interface Accumulator
-    permits TextSelection, DistinctSketch, PercentileSketch, UserAccumulator {
+    permits TextSelection, DistinctSketch, PercentileSketch, RecordCopy, UserAccumulator {
   /** Returns the state of the records of both blobs, which may be one of the two arrays. */
   byte[] mergeBlobs(byte[] left, byte[] right);
 

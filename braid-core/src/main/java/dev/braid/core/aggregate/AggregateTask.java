@@ -143,7 +143,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             shard,
             parallelism.countOriginalOwners());
     // No epoch restores a state of an earlier release once the task has a backup.
-    if (store.getBackup().getCheckpoint().isEmpty()) {
+    if (store.getBackup().getCheckpoint().isEmpty() && !plan.deduplicates()) {
       for (int mark = 0; mark < sinks.length; mark++) {
         if (mayTopicsHaveOtherRows() || (hasCheckpoint && mayHaveEarlierTakeover(sinks[mark]))) {
           outputs[mark].resendAllRows();
@@ -372,6 +372,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     }
     if (partialInput.hasUncapturedRowsOfEndedEpoch()) {
       return Checkpointer.Urgency.BY_VOLUME;
+    }
+    if (outputs.length == 1 && outputs[0].hasUnsavedIds()) {
+      return Collections.max(List.of(deltas.getUrgency(), Checkpointer.Urgency.BY_AGE));
     }
     return expiry == null
         ? deltas.getUrgency()

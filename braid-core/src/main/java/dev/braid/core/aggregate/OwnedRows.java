@@ -2,6 +2,7 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.accumulator.RecordCopy;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.EntryGroup;
 import dev.braid.core.channel.Marker;
@@ -36,6 +37,7 @@ final class OwnedRows implements CandidateServer.Rows {
   private final @Nullable WindowExpiry expiry;
   private final RowLayout viewLayout;
   private final int viewWidth;
+  private final boolean deduplicates;
   private final ByteWriter keyBuffer = new ByteWriter();
   private final long[] rowBuffer;
   private final byte[][] blobBuffer;
@@ -58,6 +60,7 @@ final class OwnedRows implements CandidateServer.Rows {
     this.rowBuffer = new long[layout.getWidth()];
     this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.view().getBlobCount());
     this.viewLayout = layout.view();
+    this.deduplicates = viewLayout.accumulators().stream().anyMatch(RecordCopy.class::isInstance);
     this.resultBlobs = Blobs.createBlobs(viewLayout.getBlobCount());
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
   }
@@ -281,8 +284,8 @@ final class OwnedRows implements CandidateServer.Rows {
     }
     table.readBlobs(row, blobBuffer);
     computeResult(keyBuffer.getArray(), keyBuffer.size(), rowBuffer, blobBuffer);
-    // A row may consist of an earlier job's slots alone.
-    if (rowBuffer[RowLayout.VERSION] > 0) {
+    // A row may consist of an earlier job's slots alone. A written id has no record left (R17).
+    if (rowBuffer[RowLayout.VERSION] > 0 && !(deduplicates && resultBlobs[0] == null)) {
       EntryCodec.writeEntry(
           entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
     }

@@ -4,6 +4,8 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.RejectedRow;
 import dev.braid.core.connector.OffsetRanges;
@@ -88,6 +90,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   private long stallTimeoutNanos;
   private final @Nullable WindowExpiry expiry;
 
+  /** Null unless the view deduplicates. */
+  private final @Nullable WrittenIds writtenIds;
+
   /**
    * For each result partition, the earliest window end of the rows that were sent since the last
    * confirmation.
@@ -134,6 +139,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.expiry = ownedRows.getExpiry();
+    this.writtenIds = WrittenIds.createIfNeeded(context, store, sender.getEdgeCount());
     firstSentEndMillis.defaultReturnValue(Long.MAX_VALUE);
     maxFrameBytes = computeMaxFrameBytes();
     this.progress = new SinkProgress(context, sink, sender);
@@ -212,7 +218,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   void addChangedRow(int row, byte[] key, int offset, int length) {
-    if (rows.isQueued(row) || (fill != null && !fill.hasReached(key, offset, length))) {
+    if (rows.isQueued(row)
+        || (writtenIds != null && writtenIds.isInFlight(row))
+        || (fill != null && !fill.hasReached(key, offset, length))) {
       return;
     }
     recentKeyBytes += length - recentKeyBytes / KEY_SAMPLE_COUNT;
@@ -287,6 +295,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
       progress.observeEdges(
           nowNanos, (fill != null && !fill.isFinished()) || !rejectedRows.isEmpty());
     }
+    if (writtenIds != null && isPublishing) {
+      writtenIds.maybeRaiseHorizon(progress.getTopicCompleteThroughMillis());
+    }
     return switch (scanProgress) {
       case IDLE -> deadline;
       case WAITING -> Math.min(deadline, nowNanos + context.getSettings().retryIntervalNanos());
@@ -296,6 +307,10 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   boolean needsCheckpoint() {
     return spilledRows.needsCheckpoint(readyEdges);
+  }
+
+  boolean hasUnsavedIds() {
+    return writtenIds != null && writtenIds.needsCheckpoint();
   }
 
   boolean hasUnconfirmedRows() {
@@ -373,6 +388,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
               edge, settledRanges[edge].captureRanges(rows.computeScanOffsets(edge)), keys));
     }
     spilledRows.handleCapture();
+    if (writtenIds != null) {
+      writtenIds.handleCapture();
+    }
     return new StoredSink(edges, fill == null ? null : fill.captureState());
   }
 
@@ -393,6 +411,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
       firstSentEndMillis.put(
           partition, Math.min(firstSentEndMillis.get(partition), ownedRows.findEndMillis(row)));
     }
+    if (isTaken && writtenIds != null) {
+      writtenIds.recordSentRow(edge, row);
+    }
     if (isTaken && !rejectedRows.isEmpty()) {
       ByteWriter key = new ByteWriter();
       table.copyKey(row, key);
@@ -402,7 +423,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   @Override
+  public void handleSubscription(int edge, long coveredStamp) {
+    if (writtenIds != null) {
+      writtenIds.forgetSentRows(edge);
+    }
+  }
+
+  @Override
   public void handleConfirmedFrame(int edge, List<RejectedRow> rejected) {
+    if (writtenIds != null) {
+      writtenIds.recordConfirmation(edge, rejected);
+    }
     rejectedRows.recordConfirmation(edge, rejected, context.getNanos());
     if (expiry != null) {
       recordConfirmedWindows(expiry, edge, firstSentEndMillis::remove);
@@ -420,6 +451,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   @Override
   public void handleLostRows(int edge, ResultPosition retainedPosition) {
+    if (writtenIds != null) {
+      throw new PermanentFailureException(
+          "Result topic '%s' has lost confirmed records, or was replaced or taken over. A view with DISTINCT ON keeps no record that it could write again"
+              .formatted(context.getTopology().plan().sinks().get(sink).topic()),
+          Diagnosis.EXTERNAL);
+    }
     if (expiry != null) {
       expiry.handleLostRows(sender.getReceiver(edge), retainedPosition);
     }

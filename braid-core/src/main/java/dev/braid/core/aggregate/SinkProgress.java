@@ -52,6 +52,11 @@ final class SinkProgress {
     }
   }
 
+  /** Returns the time before which the sink has confirmed all acknowledged events, or else 0. */
+  long getTopicCompleteThroughMillis() {
+    return Arrays.stream(ages).mapToLong(BacklogAge::getTopicCompleteThroughMillis).min().orElse(0);
+  }
+
   void collectStatistics(TaskStatistics statistics) {
     long nowNanos = context.getNanos();
     long ageNanos =
@@ -60,8 +65,7 @@ final class SinkProgress {
             .max()
             .orElse(0);
     if (ageNanos != Long.MAX_VALUE) {
-      long completeThroughMillis =
-          Arrays.stream(ages).mapToLong(BacklogAge::getTopicCompleteThroughMillis).min().orElse(0);
+      long completeThroughMillis = getTopicCompleteThroughMillis();
       statistics
           .sinkBacklogs()
           .add(

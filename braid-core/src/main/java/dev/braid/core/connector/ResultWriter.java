@@ -25,6 +25,11 @@ public interface ResultWriter {
 
     /** Receives the {@link ResultBatch#getInputPositions} that a visited record holds. */
     default void visitInputPositions(byte[] inputPositions) {}
+
+    /** Returns true to fail the scan for good if Kafka has deleted a part of its range. */
+    default boolean needsAllRecords() {
+      return false;
+    }
   }
 
   /**

@@ -55,6 +55,11 @@ public record DerivedSubmission(
    * @throws OperationException if the two differ in anything else
    */
   public static JobPlan matchPlan(JobTopology original, JobPlan submitted) {
+    if (original.plan().deduplicates()) {
+      throw createConflict(
+          "job '%s' has DISTINCT ON, so its state fits only its own result topics; resume it, or start a new job with start_from"
+              .formatted(original.name()));
+    }
     if (submitted.source().listTopics().size() != original.plan().source().listTopics().size()) {
       throw createConflict(
           "the source must have one topic for each of '%s', which job '%s' has read"

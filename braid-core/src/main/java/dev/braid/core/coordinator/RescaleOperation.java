@@ -94,6 +94,11 @@ final class RescaleOperation implements Operation<JobTopology> {
       throw createConflict("it is being cancelled");
     }
     StartPlanner.checkNotBeingCopied(state, topology, "rescaled");
+    if (topology.plan().deduplicates()) {
+      throw createConflict(
+          "job '%s' has DISTINCT ON, whose ids cannot be divided among more tasks"
+              .formatted(topology.name()));
+    }
     for (ViewPlan view : topology.plan().views()) {
       if (view.findExpiringWindow().isPresent()) {
         throw createConflict(

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.Ordinal.class, name = "ordinal"),
   @JsonSubTypes.Type(value = Expression.TryCast.class, name = "try_cast"),
   @JsonSubTypes.Type(value = Expression.AtTimeZone.class, name = "at_time_zone"),
+  @JsonSubTypes.Type(value = Expression.RecordValue.class, name = "record_value"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
   @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
 })
@@ -89,6 +90,9 @@ public sealed interface Expression {
   record NumberLiteral(long value) implements Leaf {}
 
   record NullLiteral() implements Leaf {}
+
+  /** The bytes of the record's value in Kafka. */
+  record RecordValue() implements Leaf {}
 
   /** The last key column of a view that has a {@link WindowPlan}. */
   record WindowStart() implements Leaf {}

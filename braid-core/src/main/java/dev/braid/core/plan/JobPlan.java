@@ -35,6 +35,11 @@ public record JobPlan(
     return new JobPlan(source, views, sinks, checkedViews, List.copyOf(newRankings));
   }
 
+  /** Either all views of a job have DISTINCT ON, or none has. */
+  public boolean deduplicates() {
+    return !views.isEmpty() && views.get(0).deduplicates();
+  }
+
   /** Returns the index of the view with this exact name, or -1. */
   public int findViewIndex(String name) {
     return views.stream().map(ViewPlan::name).toList().indexOf(name);

@@ -72,6 +72,8 @@ public enum Operation {
   STORE_TEXT(Group.BLOB),
   /** (text, time): the blob of LATEST. */
   STORE_TIMED_TEXT(Group.BLOB),
+  /** The blob of DISTINCT ON. */
+  STORE_RECORD(Group.BLOB),
   SKETCH_TEXT(Group.BLOB),
   SKETCH_NUMBER(Group.BLOB),
   SKETCH_PERCENTILE(Group.BLOB);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.accumulator.Accumulator;
+import dev.braid.core.accumulator.RecordCopy;
 import dev.braid.core.accumulator.UserAccumulator;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.function.FunctionReference;
@@ -137,6 +138,18 @@ public record ViewPlan(
       return InputRules.V3;
     }
     return languageVersion == V1_RULES_LANGUAGE_VERSION ? InputRules.V1 : InputRules.V2;
+  }
+
+  /** Returns the only accumulator of a view with DISTINCT ON, whose key is the id (R17). */
+  public Optional<RecordCopy> findRecordCopy() {
+    return layout.accumulators().stream()
+        .filter(RecordCopy.class::isInstance)
+        .map(RecordCopy.class::cast)
+        .findFirst();
+  }
+
+  public boolean deduplicates() {
+    return findRecordCopy().isPresent();
   }
 
   /** Returns the windows if they have a retention. */

@@ -14,6 +14,11 @@ final class BlobOperator implements Operator {
           + RecordLimits.MAX_STORED_TEXT_BYTES
           + " bytes";
 
+  private static final String OVERSIZED_RECORD =
+      "the record exceeds the limit of "
+          + RecordLimits.MAX_COPIED_RECORD_BYTES
+          + " bytes for DISTINCT ON";
+
   private final Operation operation;
   private final Value value;
   private final Value time;
@@ -32,6 +37,10 @@ final class BlobOperator implements Operator {
   public @Nullable String computeResult() {
     if (value.wide != null || time.wide != null) {
       return Value.TOO_WIDE;
+    }
+    if (operation == Operation.STORE_RECORD) {
+      result.setText(value.bytes, value.offset, value.length);
+      return value.length > RecordLimits.MAX_COPIED_RECORD_BYTES ? OVERSIZED_RECORD : null;
     }
     blob.clear();
     if (operation == Operation.SKETCH_TEXT) {

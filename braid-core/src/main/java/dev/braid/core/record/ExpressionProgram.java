@@ -70,7 +70,7 @@ final class ExpressionProgram {
         expression ->
             expression instanceof Expression.ColumnReference column
                 ? decoder.getColumnValue(column.index())
-                : null,
+                : expression instanceof Expression.RecordValue ? decoder.getRecordValue() : null,
         decoder.getRules());
   }
 

@@ -49,6 +49,10 @@ public final class ImportedColumns {
    * @throws IllegalArgumentException if they do not determine all accumulators of {@code view}
    */
   static List<Column> listColumns(ViewPlan view) {
+    if (view.deduplicates()) {
+      throw new IllegalArgumentException(
+          "cannot import view %s, because it has DISTINCT ON".formatted(view.name()));
+    }
     List<Column> columns = new ArrayList<>(List.of(createCounter(VERSION_NAME, RowLayout.VERSION)));
     List<OutputColumn> derivedColumns = new ArrayList<>();
     for (OutputColumn output : view.outputColumns()) {

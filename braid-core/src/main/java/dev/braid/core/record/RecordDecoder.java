@@ -38,6 +38,9 @@ final class RecordDecoder {
   /** The fields that have to be validated and converted. */
   private Field[] neededFields;
 
+  /** Null unless an expression reads the record's bytes. */
+  private @Nullable Value recordValue;
+
   private boolean hasInvalidValue;
   private boolean isUnmatched;
 
@@ -103,6 +106,14 @@ final class RecordDecoder {
     return fields[column].value;
   }
 
+  /** Returns the holder in which each later record leaves its bytes. */
+  Value getRecordValue() {
+    if (recordValue == null) {
+      recordValue = new Value();
+    }
+    return recordValue;
+  }
+
   /** Returns whether a column that is in use has a {@link Value#failure} in the last record. */
   boolean hasInvalidValue() {
     return hasInvalidValue;
@@ -125,6 +136,9 @@ final class RecordDecoder {
   @Nullable String decodeRecord(byte[] bytes, int offset, int length) {
     if (hasInvalidValue) {
       clearFailures();
+    }
+    if (recordValue != null) {
+      recordValue.setText(bytes, offset, length);
     }
     String reason = scanRecord(bytes, offset, length);
     if (reason == null) {
@@ -177,6 +191,9 @@ final class RecordDecoder {
       if (field.value.array != null) {
         field.value.array.clearValues();
       }
+    }
+    if (recordValue != null) {
+      recordValue.clearValue();
     }
     scanner.releaseBuffer();
     if (avroScanner != null) {

@@ -22,5 +22,8 @@ public final class RecordLimits {
   /** The limit on one record's deltas for one view. They share a frame, which must fit a packet. */
   public static final int MAX_DELTA_BYTES = 1 << 20;
 
+  /** The limit on a record that DISTINCT ON passes on. It is half of {@link #MAX_DELTA_BYTES}. */
+  public static final int MAX_COPIED_RECORD_BYTES = 512 << 10;
+
   private RecordLimits() {}
 }

@@ -10,7 +10,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
-import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,8 +39,7 @@ final class ResultEncoder {
   private final int[] partitions;
 
   private final int keyHeaderBytes;
-  private final RowFormatter formatter;
-  private final int comparedColumnCount;
+  private final ResultFormat format;
   private final VersionHasher hasher;
   private final ByteWriter json = new ByteWriter();
 
@@ -54,8 +52,7 @@ final class ResultEncoder {
     this.layout = view.layout();
     this.router = new KeyRouter(topology);
     this.keyHeaderBytes = new KeyCodec(view).getHeaderBytes();
-    this.formatter = new RowFormatter(view);
-    this.comparedColumnCount = topology.results().get(sink).comparedColumnCount();
+    this.format = ResultFormat.createFormat(topology, sink);
   }
 
   /**
@@ -80,11 +77,9 @@ final class ResultEncoder {
           (key, offset, length, row, blobs) -> {
             VersionEntry written = sinkFrame.findLastRecord(key, offset, length);
             json.clear();
-            json.writeByte('{');
-            formatter.writeFields(key, offset, length, row, blobs, json);
-            json.writeByte('}');
-            long valueHash = ValueHash.hashValue(json.getArray(), json.size(), comparedColumnCount);
-            long version = row[RowLayout.VERSION];
+            format.writeValue(key, offset, length, row, blobs, json);
+            long valueHash = format.hashValue(json.getArray(), json.size());
+            long version = format.getVersion(row);
             if (written != null && version < written.version()) {
               hasLowerVersion[0] = true;
             }

@@ -15,7 +15,6 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.KeyCodec;
-import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import dev.braid.state.store.DiskCache;
@@ -65,7 +64,7 @@ final class TopicScan {
   private final TaskContext context;
   private final KeyRouter router;
   private final int viewIndex;
-  private final int comparedColumnCount;
+  private final ResultFormat format;
   private final KeyCodec keyCodec;
   private final PoolAccount memory;
   private final ResultWriter writer;
@@ -99,8 +98,7 @@ final class TopicScan {
     this.context = context;
     this.router = context.getRouter();
     this.viewIndex = context.getTopology().plan().sinks().get(context.getId().stage()).view();
-    this.comparedColumnCount =
-        context.getTopology().results().get(context.getId().stage()).comparedColumnCount();
+    this.format = ResultFormat.createFormat(context.getTopology(), context.getId().stage());
     this.keyCodec = new KeyCodec(getView(context));
     this.memory = resources.memory();
     this.writer = resources.writer();
@@ -223,7 +221,17 @@ final class TopicScan {
     writer.scanRecords(
         fromOffsets,
         toOffsets,
-        (key, value) -> visitRecord(keyCodec.restoreHeader(key), value, isOwnRange),
+        new ResultWriter.RecordVisitor() {
+          @Override
+          public void visitRecord(byte[] key, byte[] value) {
+            addRecord(keyCodec.restoreHeader(key), value, isOwnRange);
+          }
+
+          @Override
+          public boolean needsAllRecords() {
+            return format.needsAllRecords();
+          }
+        },
         createCallback(
             recordCount -> {
               unreadRanges = unreadRanges.subtractRanges(OffsetRanges.ofPrefix(toOffsets));
@@ -298,7 +306,7 @@ final class TopicScan {
   }
 
   /** Runs on the connector's thread. */
-  private void visitRecord(byte[] key, byte[] value, boolean isOwnRange) {
+  private void addRecord(byte[] key, byte[] value, boolean isOwnRange) {
     files.checkOpen();
     scanStepCount.increment();
     if (ownerIndexes.get(router.getOwner(viewIndex, key).index())
@@ -307,8 +315,8 @@ final class TopicScan {
           key,
           0,
           key.length,
-          ValueHash.hashValue(value, value.length, comparedColumnCount),
-          isOwnRange ? RowFormatter.parseVersion(value) : 0);
+          format.hashValue(value, value.length),
+          isOwnRange ? format.parseVersion(value) : 0);
     }
   }
 

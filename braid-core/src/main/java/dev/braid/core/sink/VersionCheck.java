@@ -16,7 +16,6 @@ import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.record.KeyCodec;
-import dev.braid.core.record.RowFormatter;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
 import java.nio.ByteBuffer;
@@ -296,6 +295,7 @@ final class VersionCheck {
     KeyCodec keyCodec = new KeyCodec(TopicScan.getView(context));
     isScanning = true;
     int view = context.getTopology().plan().sinks().get(context.getId().stage()).view();
+    ResultFormat format = ResultFormat.createFormat(context.getTopology(), context.getId().stage());
     writer.scanRecords(
         fromOffsets,
         toOffsets,
@@ -311,7 +311,7 @@ final class VersionCheck {
             byte[] key = keyCodec.restoreHeader(recordKey);
             var versions = versionsByOwner.get(router.getOwner(view, key).index());
             if (versions != null) {
-              var entry = new VersionQuery.Entry(key.clone(), RowFormatter.parseVersion(value));
+              var entry = new VersionQuery.Entry(key.clone(), format.parseVersion(value));
               versions.put(ByteBuffer.wrap(entry.key()), entry);
             }
           }

@@ -36,6 +36,10 @@ final class BatchBuilder implements DeltaConsumer {
   private final KeyRouter router;
   private final PartitionGaps gaps;
   private final JobPlan plan;
+
+  /** All copies of an id must meet in one row of its owner (R17). */
+  private final boolean splitsKeys;
+
   private final DeltaGroup[] groups;
   private final Combiner[] combiners;
 
@@ -79,6 +83,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.gaps = new PartitionGaps(topology, partition);
     this.sampledTimestamps = new long[blockSize];
     this.plan = topology.plan();
+    this.splitsKeys = !plan.deduplicates();
     this.rules = PartitionRules.of(topology, partition);
     this.evaluatorRules = rules.getRules(offset);
     this.evaluator = new RecordEvaluator(plan, evaluatorRules);
@@ -283,7 +288,9 @@ final class BatchBuilder implements DeltaConsumer {
   private void combineGroup(int view) {
     DeltaGroup group = groups[view];
     group.hashKeys();
-    observer.observeSample(view, group, hotSet);
+    if (splitsKeys) {
+      observer.observeSample(view, group, hotSet);
+    }
     if (!isInGap) {
       addSizeBytes(combiners[view].addDeltas(group, hotSet, candidate));
     }

@@ -136,6 +136,10 @@ public record CopyWriter(
   }
 
   private static void checkOwner(@Nullable CopyIndex previous, JobTopology job) {
+    if (job.plan().deduplicates()) {
+      throw new CopyException(
+          "job " + job.name() + " has DISTINCT ON, so no other job can start from its state");
+    }
     if (job.awaitsStart()) {
       throw new CopyException("job " + job.name() + " has not started, so it has no state to copy");
     }

@@ -182,6 +182,11 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       throws TopicException {
     SinkPlan sink = job.plan().sinks().get(sinkIndex);
     ResultTopic stored = job.results().get(sinkIndex);
+    if (job.plan().deduplicates()) {
+      throw HttpException.ofConflict(
+          "result topic '%s' was deleted or changed, and a view with DISTINCT ON keeps no record that it could write again; start a new job"
+              .formatted(sink.topic()));
+    }
     int partitionCount = stored.startOffsets().size();
     ResultTopic topic =
         topics.prepareResultTopic(

@@ -349,15 +349,20 @@ final class JobSubmitter {
     Map<String, ResultTopic> results = new LinkedHashMap<>();
     for (SinkPlan sink : sinks) {
       WindowPlan window = plan.views().get(sink.view()).window();
+      TopicAdministrator inputCluster =
+          topics.bindToCluster(plan.source().bootstrapServers(), input.clusterId());
       ResultTopic topic =
-          topics
-              .bindToCluster(plan.source().bootstrapServers(), input.clusterId())
-              .prepareResultTopic(plan.source(), window, sink, defaultCount, defaultCount);
+          plan.deduplicates()
+              ? inputCluster.prepareEventTopic(plan.source(), sink, defaultCount)
+              : inputCluster.prepareResultTopic(
+                  plan.source(), window, sink, defaultCount, defaultCount);
       reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
-      topics
-          .bindToCluster(sink.bootstrapServers(), topic.clusterId())
-          .adjustCleanupSettings(
-              sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
+      if (!plan.deduplicates()) {
+        topics
+            .bindToCluster(sink.bootstrapServers(), topic.clusterId())
+            .adjustCleanupSettings(
+                sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
+      }
       results.put(sink.name(), topic);
     }
     return results;

@@ -387,6 +387,10 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * which makes them compare every row with the topic.
    */
   private Optional<Deletion> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
+    if (job.plan().deduplicates()) {
+      // Its topic is a log of events, which may expire like any other input.
+      return Optional.empty();
+    }
     String topicId = job.results().get(sinkIndex).topicId();
     Optional<String> message = findSettingsLoss(job, sinkIndex);
     if (message.isPresent()) {

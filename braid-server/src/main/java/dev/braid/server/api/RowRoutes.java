@@ -197,6 +197,11 @@ final class RowRoutes {
     for (int view = 0; view < job.plan().views().size(); view++) {
       ViewPlan plan = job.plan().views().get(view);
       if (plan.name().equals(viewName)) {
+        if (plan.deduplicates()) {
+          throw HttpException.ofBadRequest(
+              "view '%s' has DISTINCT ON, so it can be read only from its result topic"
+                  .formatted(viewName));
+        }
         return new ViewRequest(
             request, job, view, codecsByLoop.get(request.loopIndex()).getCodec(plan), waitedMillis);
       }

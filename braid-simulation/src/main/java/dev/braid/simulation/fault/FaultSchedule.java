@@ -13,6 +13,7 @@ import dev.braid.simulation.runtime.SeededRandom;
 import dev.braid.simulation.workload.RandomWorkload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /** Decides when which faults hit which tasks, and runs the simulation until the last has begun. */
@@ -70,9 +71,14 @@ public final class FaultSchedule {
   private boolean hasEnded;
 
   public FaultSchedule(Simulation simulation, RandomWorkload workload) {
+    this(simulation, workload::produceRecords);
+  }
+
+  /** {@code recordProducer} appends the given number of records. */
+  public FaultSchedule(Simulation simulation, IntConsumer recordProducer) {
     this.simulation = simulation;
     this.random = simulation.getContext().random().split();
-    this.faults = new RandomFaults(simulation, workload, random);
+    this.faults = new RandomFaults(simulation, recordProducer, random);
   }
 
   /** Injects one fault that lasts long enough to break P3, and waits until it is over. */

@@ -11,15 +11,15 @@ import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.InterruptionPoint;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.SeededRandom;
-import dev.braid.simulation.workload.RandomWorkload;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /** Injects one fault of a given kind, with a random duration and random details. */
 final class RandomFaults {
   private static final int MAX_PARTITION_COUNT = 6;
 
   private final Simulation simulation;
-  private final RandomWorkload workload;
+  private final IntConsumer recordProducer;
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
   private final SeededRandom random;
@@ -34,9 +34,9 @@ final class RandomFaults {
    */
   private final String replaceableCoordinator;
 
-  RandomFaults(Simulation simulation, RandomWorkload workload, SeededRandom random) {
+  RandomFaults(Simulation simulation, IntConsumer recordProducer, SeededRandom random) {
     this.simulation = simulation;
-    this.workload = workload;
+    this.recordProducer = recordProducer;
     this.cluster = simulation.getCluster();
     this.faults = simulation.getFaults();
     this.random = random;
@@ -243,7 +243,7 @@ final class RandomFaults {
 
   private void produceBacklog() {
     faults.recordFault("produce a backlog", 0);
-    workload.produceRecords((int) random.drawBetween(50, 400));
+    recordProducer.accept((int) random.drawBetween(50, 400));
   }
 
   private void shiftWallClock(String machine) {

@@ -1,11 +1,13 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.Horizon;
 import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges adjacent runs into one, holding one segment of each input and one of the output. Input 0
@@ -36,6 +38,7 @@ public final class RunMerger {
 
   private int inputsWithMoreSegments;
   private long suppliedBytes;
+  private @Nullable Horizon rowHorizon;
 
   /**
    * If {@code includesOldestRun}, a delta without an older entry becomes a whole value. The output
@@ -61,6 +64,12 @@ public final class RunMerger {
     this.entryValue = new long[merger.getWidth()];
     this.mergedBlobs = Blobs.createBlobs(merger.getBlobCount());
     this.entryBlobs = Blobs.createBlobs(merger.getBlobCount());
+  }
+
+  /** Also omits the rows that have expired by their own time. It must precede the first segment. */
+  public void expireRows(Horizon horizon) {
+    // Otherwise an entry of an older run would become the key's row again.
+    rowHorizon = includesOldestRun && horizon.rowTime() != null ? horizon : null;
   }
 
   public boolean isSegmentNeeded(int input) {
@@ -151,6 +160,9 @@ public final class RunMerger {
         merger.mergeBlobs(mergedBlobs, entryBlobs, 0);
         isDelta = getCursor(older).isDelta();
       }
+      if (rowHorizon != null && rowHorizon.isRowExpired(mergedValue, 0)) {
+        return;
+      }
       mergedEntry.clear();
       mergedEntryWriter.writeKey(
           entry.getArray(),
@@ -161,9 +173,14 @@ public final class RunMerger {
       mergedEntryWriter.writeValue(
           mergedValue, 0, merger.getOriginalWidth(), mergedValue.length, mergedBlobs);
       output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
-    } else {
+    } else if (rowHorizon == null || !isWholeEntryExpired(entry, rowHorizon)) {
       entry.copyEntry(hash, output);
     }
+  }
+
+  private boolean isWholeEntryExpired(EntryCursor entry, Horizon expiry) {
+    entry.readValue(merger, entryValue, entryBlobs);
+    return expiry.isRowExpired(entryValue, 0);
   }
 
   private void advanceInput(int input) {

@@ -53,6 +53,9 @@ final class Compaction {
             selectKeptKeys(context.specification.getKeyFilter(), horizon),
             segmentBytes,
             context.settings.blockBytes());
+    if (horizon != null) {
+      merger.expireRows(horizon);
+    }
   }
 
   /** Returns the size of one segment of each input, and of the output segment being built. */

@@ -43,6 +43,10 @@ final class RowExpirer {
         return finishPass(nowNanos);
       }
       nextRow = row + 1;
+      if (horizon.rowTime() != null) {
+        maybeRemoveByRowTime(row, horizon);
+        continue;
+      }
       key.clear();
       table.rows.copyKey(row, key);
       if (!horizon.isExpired(key.getArray(), 0, key.size())) {
@@ -55,6 +59,23 @@ final class RowExpirer {
       }
     }
     return nowNanos;
+  }
+
+  /**
+   * A changed row stays until a run has it, since its key's stored entries may not have expired.
+   */
+  private void maybeRemoveByRowTime(int row, Horizon horizon) {
+    if (!table.isWhole(table.rows.getFlags(row))
+        || !horizon.isRowExpired(table.rows.getPage(row), table.rows.getValueOffset(row))) {
+      return;
+    }
+    if (!table.isMovable(row) || table.hasFlag(row, RowFlags.DIRTY)) {
+      needsAnotherPass = true;
+    } else if (table.hasAllKeys()) {
+      table.discardRow(row);
+    } else {
+      table.evictRow(row);
+    }
   }
 
   private long finishPass(long nowNanos) {

@@ -51,7 +51,12 @@ final class ResultScan {
     this.visitor = visitor;
     this.visitorThread = visitorThread;
     this.checkOpen = checkOpen;
-    this.fetcher = new PartitionFetcher(client, partition, fromOffset, MissingOffsets.SKIP);
+    this.fetcher =
+        new PartitionFetcher(
+            client,
+            partition,
+            fromOffset,
+            visitor.needsAllRecords() ? MissingOffsets.FAIL : MissingOffsets.SKIP);
   }
 
   /** Returns the number of visited records. */

@@ -1,0 +1,165 @@
+package dev.braid.core.aggregate;
+
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Clock;
+import dev.braid.core.accumulator.RecordCopy;
+import dev.braid.core.channel.RejectedRow;
+import dev.braid.core.plan.JobPlan;
+import dev.braid.core.task.TaskContext;
+import dev.braid.state.Horizon;
+import dev.braid.state.LazyTable;
+import dev.braid.state.TaskStore;
+import dev.braid.state.table.Blobs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records in an owner's rows which ids the result topic has, and lets the store forget them after
+ * the retention (R17). The row's only extremum is the time of its last confirmation. See
+ * journal/deduplication.md and specs/deduplication.pml.
+ */
+final class WrittenIds {
+  /**
+   * Each step costs a pass over the rows in memory, so it is at least this part of the retention.
+   */
+  private static final int STEP_DIVISOR = 8;
+
+  /** A successor may restore either of the last two checkpoints (R11). */
+  private static final int RETAINED_CHECKPOINT_COUNT = 2;
+
+  private final TaskStore store;
+  private final LazyTable table;
+  private final Clock clock;
+  private final long retentionMillis;
+  private final int writtenWord;
+  private final int markWord;
+  private final long[] confirmation;
+  private final byte[][] confirmationBlobs;
+  private final ByteWriter key = new ByteWriter();
+
+  /** The rows of each edge's unconfirmed frame, which that edge has pinned. */
+  private final IntArrayList[] sentRows;
+
+  private final BitSet inFlightRows = new BitSet();
+  private long horizonMillis = Horizon.NO_TIME;
+
+  /** Once the horizon has passed this time, no row is left to expire. */
+  private long lastWrittenMillis;
+
+  private int missingCheckpointCount;
+
+  private WrittenIds(
+      TaskStore store, Clock clock, OwnedRowLayout layout, RecordCopy copy, int edgeCount) {
+    this.store = store;
+    this.table = store.getLazyTable();
+    this.clock = clock;
+    retentionMillis = copy.retentionMillis();
+    writtenWord = layout.view().getExtremumWord(0);
+    markWord = layout.view().getWidth();
+    confirmation = new long[layout.getWidth()];
+    confirmation[writtenWord] = 1;
+    confirmationBlobs = Blobs.createBlobs(layout.getBlobCount());
+    confirmationBlobs[0] = RecordCopy.WRITTEN;
+    sentRows = new IntArrayList[edgeCount];
+    Arrays.setAll(sentRows, edge -> new IntArrayList());
+    lastWrittenMillis = clock.getWallMillis();
+  }
+
+  /** Returns null unless the view of the task deduplicates. */
+  static @Nullable WrittenIds createIfNeeded(TaskContext context, TaskStore store, int edgeCount) {
+    JobPlan plan = context.getTopology().plan();
+    int view = context.getId().stage();
+    return plan.views()
+        .get(view)
+        .findRecordCopy()
+        .map(
+            copy ->
+                new WrittenIds(
+                    store,
+                    context.getServices().clock(),
+                    OwnedRowLayout.of(plan, view),
+                    copy,
+                    edgeCount))
+        .orElse(null);
+  }
+
+  /**
+   * A further copy of such a row must not queue it. The queue would take later scan offsets than
+   * those of the frame, and the confirmation covers that copy anyway.
+   */
+  boolean isInFlight(int row) {
+    return inFlightRows.get(row);
+  }
+
+  /** Also takes the rows that the frame omits as duplicates, whose values it has yet to discard. */
+  void recordSentRow(int edge, int row) {
+    sentRows[edge].add(row);
+    inFlightRows.set(row);
+  }
+
+  /** Declares that the edge's frame was confirmed, or that its rows are queued again. */
+  void forgetSentRows(int edge) {
+    sentRows[edge].forEach(inFlightRows::clear);
+    sentRows[edge].clear();
+  }
+
+  /** Marks the ids of the edge's frame as written, except for {@code rejectedRows}. */
+  void recordConfirmation(int edge, List<RejectedRow> rejectedRows) {
+    long wallMillis = clock.getWallMillis();
+    confirmation[writtenWord + 1] = wallMillis;
+    for (int index = 0; index < sentRows[edge].size(); index++) {
+      key.clear();
+      table.copyKey(sentRows[edge].getInt(index), key);
+      if (!isRejected(rejectedRows)) {
+        int row = table.mergeRow(key.getArray(), 0, key.size(), confirmation);
+        table.mergeBlobs(row, confirmationBlobs);
+        lastWrittenMillis = Math.max(lastWrittenMillis, wallMillis);
+        missingCheckpointCount = RETAINED_CHECKPOINT_COUNT;
+      }
+    }
+    forgetSentRows(edge);
+  }
+
+  /**
+   * Expires the ids that were confirmed a retention before {@code topicCompleteThroughMillis}.
+   * Every copy that was acknowledged before that time has been compared with them.
+   */
+  void maybeRaiseHorizon(long topicCompleteThroughMillis) {
+    long boundMillis =
+        Math.min(topicCompleteThroughMillis, clock.getWallMillis()) - retentionMillis;
+    // A checkpoint that is being written has earlier cursors, so its replay needs those ids.
+    if (boundMillis - horizonMillis > retentionMillis / STEP_DIVISOR
+        && horizonMillis < lastWrittenMillis
+        && !store.isWritingCheckpoint()) {
+      horizonMillis = boundMillis;
+      store.expireRows(Horizon.ofRows(this::getExpiryTime, horizonMillis));
+    }
+  }
+
+  /** Confirmations change rows, so they need checkpoints also after the input has ended. */
+  boolean needsCheckpoint() {
+    return missingCheckpointCount > 0 || store.hasExpiredObjects();
+  }
+
+  void handleCapture() {
+    missingCheckpointCount = Math.max(0, missingCheckpointCount - 1);
+  }
+
+  /** A newer entry may subtract the row's mark, and would then cancel that of a later copy. */
+  private long getExpiryTime(long[] words, int offset) {
+    boolean isSettled = words[offset + writtenWord] != 0 && words[offset + markWord] == 0;
+    return isSettled ? words[offset + writtenWord + 1] : Long.MAX_VALUE;
+  }
+
+  private boolean isRejected(List<RejectedRow> rejectedRows) {
+    for (RejectedRow rejected : rejectedRows) {
+      if (Arrays.equals(rejected.key(), 0, rejected.key().length, key.getArray(), 0, key.size())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
