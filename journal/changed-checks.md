@@ -444,7 +444,7 @@ replaces that of 3,000 owners on four workers. The cases of up to 12 workers wit
 
 The driver waited for a listing in which all tasks ran, and then checked a second one. At 272 workers rebalancing stopped seven tasks between the two, and P1 failed for an exact run.
 Among 2,000 workers no listing may be free of moves. Each task must now run in at least one listing after the last rows were checked. A task that stays stopped still fails P1.
-A task that fails for good between two of those listings would be missed, as one that failed after the last listing always was.
+The second reader found that a task which failed between two of those listings would be missed, so a failed entry now counts too.
 ## Avro as a source's format
 
 - `JobFileErrorTest` expected `format = 'avro'` to be refused. It now expects that of `'protobuf'`, and has five more cases for `schema_registry_url`.

@@ -56,3 +56,11 @@ The cluster state has a server of its own. That is kinder to Braid than one S3 p
 
 Do independent servers carry the seeding, the start, several rounds of checkpoints and the recoveries of 40,000 tasks, and does the driver's report work at that size? The event rate does not matter for that.
 So this run has 300,000 events/s, 262 workers and the full store, on 59 machines with 284 cores.
+
+It ran on b5bef20d, and cost 41 core-hours. **The store was no limit any more.** Seeding took 40 s, the start 33 s, and a server used 0.3 cores. The requests stayed below 2,000 a second.
+A lost machine's 490 tasks were placed 1.2 s after its last heartbeat, and a killed source worker's after 0.2 s. The worst events on their paths took 2.2 to 2.6 s. One healthy worker was revoked during the job's start.
+
+P2 and P5 passed in the driver. The verifier did not finish, because one producer finds only 3,000 seeded keys a second, and I had asked it for 20,000.
+**P3 failed, with up to 8.2 s.** 682 of its 721 probes above 2 s went to owners on one machine, whose host stole 60 to 69% of its time while it needed 36%. P4 failed for one planned move.
+
+So a machine must need under a third of its cores to be safe on these hosts. The large run gets 13 workers for 8 cores in place of 16, and source workers get 8 cores.

@@ -81,10 +81,10 @@ class Clients:
         workers = self.inventory.list_hosts("worker")
         return [host for host in workers if host not in targets][-self.options.readers :]
 
-    def format_job_arguments(self) -> list[str]:
+    def format_job_arguments(self, timeout: str | None = None) -> list[str]:
         arguments = ["--coordinators", self.coordinator_urls, "--job", self.options.name]
         arguments += [f"--workers={self.inventory.count_workers()}"]
-        arguments += [f"--timeout={self.options.timeout}"]
+        arguments += [f"--timeout={timeout or self.options.timeout}"]
         if self.options.parallelism is not None:
             arguments += [f"--parallelism={self.options.parallelism}"]
         return arguments
@@ -155,7 +155,8 @@ class Clients:
 
     def measure_job(self) -> int:
         readers = ",".join(map(self.services.format_url, self.list_reader_hosts()))
-        arguments = self.format_job_arguments() + self.format_load_arguments()
+        arguments = self.format_job_arguments(self.options.end_timeout)
+        arguments += self.format_load_arguments()
         arguments += ["--readers", readers, *self.options.measure_option]
         arguments += [
             f"--task-fault={fault.second}:{fault.target}:{TASK_HOLD_SECONDS[fault.kind]}"

@@ -29,6 +29,7 @@ class Options(argparse.Namespace):
     state_mb: float | None
     rack_state_mb: list[str]
     timeout: str
+    end_timeout: str | None
     load: str
     faults: list[Fault]
     fault_log: Path | None
@@ -70,6 +71,7 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     add("--rack-state-mb", action="append", default=[], metavar="RACK=MB", help="for `submit`")
     add("--readers", type=int, default=32, help="the number of hosts that the driver reads through")
     add("--timeout", default="2m", help="for the workers, a start, a restore and the last rows")
+    add("--end-timeout", help="replaces --timeout for the driver's waits after the load")
     add("--load", default="", metavar="START:SECONDS:RATE,...")
     add("--faults", default="", dest="fault_list", metavar="SECOND:KIND:TARGET,...")
     add("--fault-log", type=Path, metavar="FILE", help="faults that you injected, read at the end")

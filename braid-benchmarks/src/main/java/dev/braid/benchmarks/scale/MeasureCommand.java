@@ -187,7 +187,8 @@ final class MeasureCommand implements Callable<Integer> {
 
   /**
    * Waits for the last recoveries. Rebalancing can stop a few other tasks at each moment, so a task
-   * keeps its latest entry in which it ran. The check of P1 names each task that has none.
+   * keeps its latest entry in which it ran, unless it has failed. The check of P1 names each task
+   * that has none.
    */
   private List<TaskInfo> listFinalTasks(BraidClient client, PrintWriter output) {
     Map<String, TaskInfo> tasksById = new LinkedHashMap<>();
@@ -199,7 +200,10 @@ final class MeasureCommand implements Callable<Integer> {
               tasksById.merge(
                   task.id(),
                   task,
-                  (earlier, later) -> earlier.isRunning() && !later.isRunning() ? earlier : later);
+                  (earlier, later) ->
+                      earlier.isRunning() && !later.isRunning() && !later.state().equals("failed")
+                          ? earlier
+                          : later);
             }
             return tasksById.values().stream().allMatch(TaskInfo::isRunning);
           });
