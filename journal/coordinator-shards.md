@@ -48,8 +48,9 @@ Each heartbeat is three packets, since TCP acknowledges the grant before the nex
 | 250 ms | p99 of 9 ms on the median client machine, and 57 ms on the worst |
 | 125 ms | Median of 54 ms, and p99 of about 350 ms |
 
-That is a margin of under two, and hosts stole up to half of a coordinator's time. So heartbeats are now 300 ms apart at 2,000 workers, and load reports share their packets. By arithmetic that leaves 20,000 of 25,300 packets a second.
-A worker may then stall for 555 ms in place of 605, and a silent one is revoked 50 ms later. The figures above precede this change.
+That is a margin of under two, and hosts stole up to half of a coordinator's time. So heartbeats are now 300 ms apart at 2,000 workers, and load reports share their packets. An idle coordinator then had 19,700 TCP segments a second in place of 25,100, in one run each on four shared cores.
+A worker may then stall for 555 ms in place of 605, and a silent one is revoked 50 ms later. The figures above precede this change. The run after it placed a lost rack in two writes, after 124 and 299 ms, which misses the goal of 200 ms.
+One with a profiler had taken 500 ms. Placement had changed meanwhile too, and the cause was not isolated.
 
 ## What remains
 
