@@ -241,7 +241,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
 - [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
-- Simulation seed 7192 did not converge on d74cab82 and the commits just after it: a key's `complete_through` stayed 70 s old. The cause is not known.
+- After a recovery, a horizon [waits for a backup](simulation.md#seed-7192) that the restore budget limits, at the same priority as periodic backups. Simulation seed 7192, with 20 KiB/s, therefore converges after 80 s, and fails the limit of 60 s.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
 - A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover.
 - Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). A partition with over about 60,000 events/s sends more than four batches a second to every worker.

@@ -217,6 +217,30 @@ On e15ac41c, 19 of them failed, and none by a wrong row.
 | 1011324, 1015722, 1051878, 1087512 | [An added sink's rows wait for the store](bugs/added-sink-fill-delays-reads-and-rows.md) | Each has a store fault around an update. |
 | 1008867, 1011507 | [A fill withholds expiring windows](bugs/added-sink-fill-delays-reads-and-rows.md) | Each reads an old window within 0.5 s after an update. |
 
+## Seed 7192
+
+On 52108a1e, 60 s after the faults, a read of a window has a `complete_through` that is 72 s old.
+That window is sealed but not expired, so its `complete_through` is `window_end` plus the retention, which is correct. The first guess, an outstanding marker, was wrong.
+
+The horizon waits for the owner's backup. The first backups after the recovery copy 79 objects of earlier epochs, 382 kB in all, and verify them
+within the restore budget, which is 20 KiB/s in this seed. The periodic backups, one a second for each task, verify older objects again from the same budget.
+The owners' backups begin 13 to 19 s after the faults, when the sinks have caught up, and three of the eight are incomplete at the violation.
+Two temporary builds changed one thing each. Their task states and faults are the seed's until the faults end.
+
+| Build | From the end of the faults to the end of the run | Outcome |
+| --- | --- | --- |
+| A timeout of 400 s | 81 s | All checks pass |
+| Backups from epoch 3 on are exempt from the budget | 26 s | All checks pass |
+
+So this is a delay of the expiry, with no loss, wrong row or hang. It is not fixed: without the budget, the backups after a loss of all nodes
+would read the whole state at an unlimited rate. Giving a backup that a horizon waits for priority over periodic ones was not tried.
+
+## Seed 2000001397
+
+It fails with the same trace on 6a166428 and 52108a1e, by the known issue that [a moved task waits for a paused source](bugs/moved-task-waits-for-paused-source.md).
+During a drain, the event loop of two sources pauses at 2.95 s for 5.3 s. An owner stops for its handover at 3.10 s, and its successor is still `CATCHING_UP` at 5.9 s,
+when a read of its key has been `unavailable` for 2.5 s.
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
