@@ -56,6 +56,36 @@ The reads that a start, a key or a download waits for keep the short back-off.
 A lost machine's 320 tasks recover on as many workers. Each sent GETs for the indexes and blocks of its replayed keys, although the same runs were already downloading.
 Those lookups now wait while the worker has at most 16 MiB left. Only a test counts the requests. The effect on recovery times was not measured.
 
+## Counts in the simulation
+
+`bin/braid-simulate-scale --workers 30 --sources 2 --tasks 1000 --rate 300 --load-seconds 720 --no-failures --cancel` ran once, on 7947a976 with the change to small recoveries.
+
+| Phase | Requests of each task | Reads and writes in the busiest second |
+| --- | --- | --- |
+| 720 s of load | 29 PUTs, 23 DELETEs and 2 backups | 202 and 254, at means of 31 and 83 |
+| Cancellation | 11 writes and 8 reads | 2,330 and 3,287 |
+| Cancellation of 3,000 tasks after 5 s of load, in another run | 5 writes and 4 reads | 1,314 and 1,545 |
+
+The peak of the load missed the target of three times the mean. I attributed it to the first backups, and widened their postponement from 5 s to 150 s at this size.
+
+## Seeding
+
+Seeding no longer cancels a job. The job is stored with `"start": false`, the seeders write checkpoints of epoch 0, and an ordinary start follows.
+
+| Option | Verdict |
+| --- | --- |
+| Start, cancel, seed and resume | The cancellation alone takes 135 s, and the resumed job is placed differently. |
+| An import | Every row is copied twice, and written to the result topics. |
+| Submit before the workers start | The numbers of sink tasks and result partitions follow the number of workers. |
+
+| Run | Seeding | Start | Outcome |
+| --- | --- | --- | --- |
+| 3,870 tasks with 0.2 MB, 8 workers on 4 saturated cores, through a kill and a hold of 20 s | 30 s | 37 s | P1, P2 and P5 passed. P3 and P4 failed, with a median of 4 s and a revoked worker. |
+| 39,000 owners with 0.01 MB, 100 workers and one MinIO on 32 cores, three runs of 7947a976 | 68 to 73 s | Had not ended | Each run was ended after 200 s, before any load. The start then waited for each batch, which is the likely cause. It was not repeated. |
+| 39,908 tasks with 0.5 MB on 358 real workers, with a MinIO cluster of which one server was slow | 157 s | 107 s | A rack's further 7 GB took 128 s more. |
+
+So the aim of three minutes for 5 MB a task has not been shown. The single MinIO server took about 1,100 small PUTs a second.
+
 ## What remains
 
 - The downloads of a resumed job have only the budget of bytes. With many small runs they can exceed a prefix's reads, and S3 then throttles them.
