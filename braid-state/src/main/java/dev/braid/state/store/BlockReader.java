@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import java.util.concurrent.TimeUnit;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockReader {
   private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
+
+  /** The lookups that start within one such period keep their order. */
+  private static final long ORDER_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final StoreContext context;
   private final SegmentCache cache;
@@ -138,8 +142,18 @@ final class BlockReader {
   private void queueFetch(BlockRead read) {
     if (!read.lookups.isEmpty()) {
       read.isAwaitingFetch = true;
-      queue.addFetch(read.priority, read);
+      queue.addFetch(read.priority, computeOrder(read), read);
     }
+  }
+
+  /**
+   * During a download, the keys that changed last go first. The result topic already has most rows
+   * of the replay before them, and the download ends the wait of all.
+   */
+  private static long computeOrder(BlockRead read) {
+    return read.priority == LookupPriority.BACKGROUND && read.segment.isDownloadPending
+        ? -(read.lookups.get(0).startNanos / ORDER_PERIOD_NANOS)
+        : 0;
   }
 
   private void startFetch(BlockRead read) {

@@ -37,6 +37,7 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   @Nullable EntryCursor block;
   BlockReader.@Nullable BlockRead awaitedRead;
   LookupPriority priority = LookupPriority.BACKGROUND;
+  long startNanos;
   boolean hasFoundDelta;
   boolean isFinished;
 
