@@ -57,3 +57,26 @@ So even an ideal store of this design misses 6.4 µs, unless the path in memory 
 and its memory cannot hold a second's rows. Waiting for the interval would limit the sink to one frame a second.
 
 A view without a sink already applies deltas without a lookup.
+
+## Cold keys in the topic after a restore
+
+**The target is missed, and the attempt below was reverted.** A changed cold key needs a GET, like a cold read. By arithmetic, a task of the default benchmark has about 10,000 such keys a second,
+which is twice the reads of an S3 prefix. So only a task with production's rate can meet the target.
+
+The commit "Fetch the cold keys that changed last first, and few of them in a wider lane" did both things that its subject names. The wider lane was a whole window in place of a sixteenth.
+
+```
+bin/braid-benchmark recovery --task-mb 750 --rate 600 --store-mb-per-s 50 --warm-up 20s --window 30s --engine-cores 0 --heap-mib 1024
+```
+
+These are two alternating pairs, with all processes on four cores. All were exact. Times are p50 / p99 / maximum in milliseconds.
+
+| | Cold, topic | Cold read | Active, topic | All local |
+| --- | --- | --- | --- | --- |
+| Before | 118 / 6,914 / 9,764 | 76 / 1,459 / 1,706 | 112 / 1,353 / 1,553 | 17.9 s |
+| After | 145 / 7,094 / 9,182 | 91 / 2,467 / 2,653 | 139 / 1,796 / 2,192 | 20.0 s |
+| Before | 111 / 6,702 / 9,269 | 61 / 980 / 1,159 | 97 / 1,119 / 1,247 | 16.9 s |
+| After | 132 / 4,818 / 7,220 | 85 / 1,255 / 1,495 | 115 / 1,044 / 1,584 | 18.3 s |
+
+At this rate the median cold key was already quick. The tail gained in one pair, and readers and the download lost in both. I suspect that the first keys wait for about 100 indexes,
+which a background lookup fetches one run after another. That is not verified.

@@ -1,6 +1,5 @@
 package dev.braid.state.store;
 
-import java.util.concurrent.TimeUnit;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockReader {
   private static final int MAX_QUEUE_POLLS_PER_STEP = 4096;
-
-  /** The lookups that start within one such period keep their order. */
-  private static final long ORDER_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final StoreContext context;
   private final SegmentCache cache;
@@ -142,18 +138,8 @@ final class BlockReader {
   private void queueFetch(BlockRead read) {
     if (!read.lookups.isEmpty()) {
       read.isAwaitingFetch = true;
-      queue.addFetch(read.priority, computeOrder(read), read);
+      queue.addFetch(read.priority, read);
     }
-  }
-
-  /**
-   * During a download, the keys that changed last go first. The result topic already has most rows
-   * of the replay before them, and the download ends the wait of all.
-   */
-  private static long computeOrder(BlockRead read) {
-    return read.priority == LookupPriority.BACKGROUND && read.segment.isDownloadPending
-        ? -(read.lookups.get(0).startNanos / ORDER_PERIOD_NANOS)
-        : 0;
   }
 
   private void startFetch(BlockRead read) {

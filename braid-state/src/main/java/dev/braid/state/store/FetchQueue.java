@@ -5,32 +5,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Reads or lookups that wait for their turn, by priority, by order and then by arrival. */
+/** Reads or lookups that wait for their turn, by priority and then in order of arrival. */
 final class FetchQueue<T> {
-  private record Rank(LookupPriority priority, long order) implements Comparable<Rank> {
-    @Override
-    public int compareTo(Rank other) {
-      return priority == other.priority
-          ? Long.compare(order, other.order)
-          : priority.compareTo(other.priority);
-    }
-  }
-
   /** Has no empty queue. */
-  private final TreeMap<Rank, ArrayDeque<T>> queues = new TreeMap<>();
+  private final TreeMap<LookupPriority, ArrayDeque<T>> queues = new TreeMap<>();
 
   void addFetch(LookupPriority priority, T fetch) {
-    addFetch(priority, 0, fetch);
-  }
-
-  /** Within a priority, a lower {@code order} goes first. */
-  void addFetch(LookupPriority priority, long order, T fetch) {
-    queues.computeIfAbsent(new Rank(priority, order), absent -> new ArrayDeque<>()).add(fetch);
+    queues.computeIfAbsent(priority, absent -> new ArrayDeque<>()).add(fetch);
   }
 
   /** Returns whether there is a fetch whose priority allows it to join the running ones. */
   boolean canStartFetch(int runningFetchCount) {
-    return !queues.isEmpty() && runningFetchCount < queues.firstKey().priority().maxRunningFetches;
+    return !queues.isEmpty() && runningFetchCount < queues.firstKey().maxRunningFetches;
   }
 
   boolean isEmpty() {
@@ -38,7 +24,7 @@ final class FetchQueue<T> {
   }
 
   boolean hasReaderFetch() {
-    return !queues.isEmpty() && queues.firstKey().priority() == LookupPriority.READER;
+    return queues.containsKey(LookupPriority.READER);
   }
 
   T getFirst() {
@@ -46,7 +32,7 @@ final class FetchQueue<T> {
   }
 
   T removeFirst() {
-    Map.Entry<Rank, ArrayDeque<T>> first = Objects.requireNonNull(queues.firstEntry());
+    Map.Entry<LookupPriority, ArrayDeque<T>> first = Objects.requireNonNull(queues.firstEntry());
     T fetch = first.getValue().remove();
     if (first.getValue().isEmpty()) {
       queues.remove(first.getKey());

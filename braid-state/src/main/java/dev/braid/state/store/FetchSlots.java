@@ -16,9 +16,6 @@ final class FetchSlots {
   /** A store reuses its slots at once, so after this time another may exceed the limit by one. */
   private static final long MAX_LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** The lookups that are worth their GETs, for each MiB that is left to download. */
-  private static final int SPARSE_LOOKUPS_PER_UNIT = 4;
-
   private final StoreContext context;
   private final FetchWindow window;
 
@@ -27,7 +24,6 @@ final class FetchSlots {
 
   private long nextForcedLookupNanos = Long.MIN_VALUE;
   private boolean isExpiryScheduled;
-  private int lookupCount;
 
   private final class Slot implements Runnable {
     final Lane lane;
@@ -52,27 +48,22 @@ final class FetchSlots {
     this.window = window;
   }
 
-  /** Takes the number of the store's waiting lookups. */
-  void setLookupCount(int lookupCount) {
-    this.lookupCount = lookupCount;
-  }
-
   /** Returns whether the window allows a GET for a lookup. */
   boolean canStartLookup(Segment segment, LookupPriority priority, long nowNanos) {
     Lane lane = selectLane(segment, priority);
     if (window.hasRoom(lane, nowNanos)) {
       return true;
     }
-    if (isRequired(lane) && nextForcedLookupNanos == Long.MIN_VALUE) {
+    if (lane != Lane.OPTIONAL_LOOKUP && nextForcedLookupNanos == Long.MIN_VALUE) {
       nextForcedLookupNanos = nowNanos + MAX_LOOKUP_WAIT_NANOS;
     }
-    return isRequired(lane) && nowNanos >= nextForcedLookupNanos;
+    return lane != Lane.OPTIONAL_LOOKUP && nowNanos >= nextForcedLookupNanos;
   }
 
   /** Counts a lookup's GET, and returns the action that ends it. */
   Runnable acquireLookupSlot(Segment segment, LookupPriority priority) {
     Lane lane = selectLane(segment, priority);
-    if (isRequired(lane)) {
+    if (lane != Lane.OPTIONAL_LOOKUP) {
       nextForcedLookupNanos = Long.MIN_VALUE;
     }
     return acquireSlot(lane, 1);
@@ -104,22 +95,11 @@ final class FetchSlots {
     }
   }
 
-  private static boolean isRequired(Lane lane) {
-    return lane == Lane.READER_LOOKUP || lane == Lane.LOOKUP;
-  }
-
-  private Lane selectLane(Segment segment, LookupPriority priority) {
+  private static Lane selectLane(Segment segment, LookupPriority priority) {
     return switch (priority) {
       case READER -> Lane.READER_LOOKUP;
       case ACTIVE -> Lane.LOOKUP;
-      case BACKGROUND -> segment.isDownloadPending ? selectOptionalLane() : Lane.LOOKUP;
+      case BACKGROUND -> segment.isDownloadPending ? Lane.OPTIONAL_LOOKUP : Lane.LOOKUP;
     };
-  }
-
-  private Lane selectOptionalLane() {
-    long unitBytes = context.settings.segmentBytes() / DownloadQueue.UNITS_PER_SEGMENT;
-    return lookupCount * unitBytes <= SPARSE_LOOKUPS_PER_UNIT * context.getPendingBytes()
-        ? Lane.SPARSE_LOOKUP
-        : Lane.OPTIONAL_LOOKUP;
   }
 }

@@ -41,9 +41,6 @@ final class FetchWindow {
     URGENT_COPY(1),
     READER_LOOKUP(8),
     LOOKUP(4),
-    /** Like {@link #OPTIONAL_LOOKUP}, but so few that they cost less than the rest of the download. */
-    SPARSE_LOOKUP(1),
-
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
     OPTIONAL_LOOKUP(1.0 / 16);
 

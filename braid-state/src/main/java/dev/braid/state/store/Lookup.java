@@ -37,7 +37,6 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   @Nullable EntryCursor block;
   BlockReader.@Nullable BlockRead awaitedRead;
   LookupPriority priority = LookupPriority.BACKGROUND;
-  long startNanos;
   boolean hasFoundDelta;
   boolean isFinished;
 

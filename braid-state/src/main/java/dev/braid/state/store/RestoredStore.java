@@ -126,7 +126,6 @@ final class RestoredStore {
     }
     deadline = Math.min(deadline, backup.step(nowNanos));
     cache.submitReads();
-    context.slots.setLookupCount(table.getLookupCount());
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
     deadline = Math.min(deadline, blocks.startFetches(nowNanos));
     collector.startDeletes();

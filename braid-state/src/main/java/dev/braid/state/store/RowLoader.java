@@ -91,7 +91,6 @@ final class RowLoader {
     } else if (table.getLookupCount() < getLookupLimit(priority)) {
       Lookup lookup = createLookup(row);
       lookup.priority = priority;
-      lookup.startNanos = context.getPendingBytes() > 0 ? context.getNanos() : 0;
       if (!continueSearch(lookup) && !lookup.isFinished) {
         table.addLookup(lookup);
         prefetchIndexes(lookup);
