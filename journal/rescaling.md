@@ -44,5 +44,23 @@ checked by the model and by `FencingChecker`, but no script reaches a handover o
 
 ## Views with a retention
 
-They are refused. An owner's count of expired events is the difference between its partial tasks' totals and the versions of its slots, at equal horizons, and both sides keep those
-totals for each owner and window. Neither can divide them among children without reading its rows. Giving all totals to the first child is exact only while the siblings' horizons are equal.
+An owner's count of expired events is the difference between its partial tasks' totals and the versions of its slots, at equal horizons. Both sides keep those
+totals for each owner and window, and neither can divide the totals of windows whose rows are gone.
+
+| Option | Verdict |
+| --- | --- |
+| Give all totals to the first child | It is exact only while the siblings' horizons are equal, so they would have to agree on each step for ever. |
+| Restart the count at the split | It breaks P1, and a count that falls looks like a lost state. |
+| Divide at a time on which both sides agree | Chosen. |
+
+That time is the parent's recorded horizon. Both sides read it from the cluster state, no epoch has passed it, and the coordinator stops raising it when the rescale begins.
+
+- A partial task that has passed its barrier has all events that the windows up to that time include. It leaves their totals to the first child, and scans its rows to count the later windows by child.
+- Each child scans its slots in the same way. A scan runs beside the input, so a change counts in the new totals exactly if the scan has passed its key.
+- Siblings may restore different checkpoints, and each replays only its own keys. So from the rescale's start on, the parent also counts its own expired events by child.
+  The split waits for a backup with those counts, since no child restores anything older.
+- The first version let a child expire windows as soon as it had scanned its slots. A job from the state of an unfinished rescale starts from the parents, and then named
+  a loss, because the partial tasks had discarded rows. Horizons now wait until the children are independent.
+
+The first child keeps totals of its siblings' keys, so a replay from the empty state would count differently. Such a rebuild is refused.
+`specs/rescale.pml` has no windows. `RescaleExpiryTest` and the odd seeds of the rescaling range check these rules.

@@ -81,7 +81,8 @@ public record SeedRun(
     Violation violation = null;
     boolean hasAllAggregates = seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0;
     boolean hasWindows =
-        Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2 && Math.abs(seed) < FIRST_RESCALE_SEED;
+        Math.floorMod(seed, SEEDS_PER_RUN_WITH_WINDOWS) == 2
+            || (Math.abs(seed) >= FIRST_RESCALE_SEED && seed % 2 != 0);
     try {
       if (seed >= FIRST_DEDUPLICATION_SEED && seed < FIRST_APPEND_SEED) {
         DeduplicationJob.runSeed(seed, context);

@@ -140,6 +140,12 @@ public final class TaskMonitor implements TaskObserver {
       parallelismsByEpoch.putIfAbsent(
           new Epoch(task.task(), task.epoch()),
           assignment.jobs().get(0).getTopology().parallelism());
+      Rescale rescale = assignment.jobs().get(0).getTopology().parallelism().rescale();
+      if (rescale != null
+          && task.task().kind() == TaskKind.AGGREGATE
+          && registry.getEpoch(task.task()) < rescale.getFirstChildEpoch(task.task())) {
+        simulation.getCheckers().getExpiry().recordSplit(task.task());
+      }
       countMove(loop, task);
       registry.handleAssignment(loop, task);
       simulation

@@ -71,7 +71,7 @@ class FencingCheckerTest {
             progress,
             0,
             false,
-            /* isIndependentChild= */ false,
+            /* preparedOwnerCount= */ 0,
             CheckpointRecord.NONE,
             List.of()));
   }

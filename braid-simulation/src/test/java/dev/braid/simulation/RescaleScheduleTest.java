@@ -24,7 +24,6 @@ import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.workload.KeyHistory;
-import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.RowPage;
 import dev.braid.state.object.ObjectStore;
 import java.util.ArrayList;
@@ -442,15 +441,6 @@ class RescaleScheduleTest {
         .hasMessageContaining("until its rescale to 4 tasks is complete");
     assertThatThrownBy(() -> job.simulation.runUntil("the update ends", job.addSink()))
         .hasStackTraceContaining("cannot gain views or sinks");
-  }
-
-  @Test
-  void viewWithARetentionIsRefused() {
-    job = new ScriptedJob(options -> options.window = new WindowShape(1_000, 1, 2_000));
-
-    assertThatThrownBy(() -> new RescaleScript(job).beginRescale(4))
-        .isInstanceOf(OperationException.class)
-        .hasMessageContaining("has a retention");
   }
 
   /** Starts a job with a hot key and 200 cold ones. */

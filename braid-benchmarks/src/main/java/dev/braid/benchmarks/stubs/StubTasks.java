@@ -229,7 +229,7 @@ final class StubTasks implements LocalTasks {
         StopProgress.NONE,
         findJob(task).map(job -> job.getTopology().results().size()).orElse(0),
         /* needsHandover= */ false,
-        /* isIndependentChild= */ false,
+        /* preparedOwnerCount= */ 0,
         checkpoints,
         List.of());
   }

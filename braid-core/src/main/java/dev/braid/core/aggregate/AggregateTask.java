@@ -102,7 +102,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
                         slots,
                         this,
                         window,
-                        Objects.requireNonNull(metadata.expiry())))
+                        Objects.requireNonNull(metadata.expiry()),
+                        metadata.childCounts()))
             .orElse(null);
     this.snapshots =
         new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
@@ -315,6 +316,11 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   }
 
   @Override
+  public boolean isPreparedForRescale() {
+    return expiry == null || expiry.getSplit().isPrepared();
+  }
+
+  @Override
   public long sumInputOffsets() {
     return Arrays.stream(deltas.copyCursors()).sum();
   }
@@ -413,7 +419,8 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         partialInput.captureStamps(),
         partialInput.captureMarkers(),
         expiry == null ? null : expiry.captureState(),
-        Arrays.stream(outputs).map(SinkOutput::captureState).toList());
+        Arrays.stream(outputs).map(SinkOutput::captureState).toList(),
+        expiry == null ? null : expiry.getSplit().captureState());
   }
 
   @Override

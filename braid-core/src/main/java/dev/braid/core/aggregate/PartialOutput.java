@@ -120,6 +120,9 @@ final class PartialOutput implements UnconfirmedRows.Table {
   boolean handleStatus(Message message, boolean isPublishing) {
     Shard shard = Shard.ofSender(context.getTopology().parallelism(), message.header());
     if (shard.modulus() == context.getTopology().parallelism().aggregateCount()) {
+      if (expiry != null && !expiry.hasCountsOfChildren()) {
+        return false;
+      }
       recordChild(shard.index());
     } else if (isCurrentParent(shard, message)) {
       parentCount = shard.modulus();
@@ -128,6 +131,20 @@ final class PartialOutput implements UnconfirmedRows.Table {
       return false;
     }
     return sender.handleStatus(message, isPublishing);
+  }
+
+  /** Returns the edge that the key has once its owner is split. */
+  int findChildEdge(byte[] key, int offset, int length) {
+    return findOwnerEdge(context.getRouter().getOwnerIndex(key, offset, length));
+  }
+
+  /** Returns the distance between the edges of a parent's children, or else the number of edges. */
+  private int computeStride(int edge) {
+    int childCount =
+        subscribedParents.get(sender.getReceiver(edge).index())
+            ? context.getTopology().parallelism().aggregateCount() / parentCount
+            : 1;
+    return sender.getEdgeCount() / childCount;
   }
 
   private void recordChild(int ownerIndex) {
@@ -264,13 +281,13 @@ final class PartialOutput implements UnconfirmedRows.Table {
   @Override
   public void handleHorizon(int edge, long horizonMillis) {
     if (expiry != null) {
-      expiry.recordHorizon(edge, horizonMillis);
+      expiry.recordHorizon(edge, computeStride(edge), horizonMillis);
     }
   }
 
   @Override
   public @Nullable ExpiryReport createExpiryReport(int edge, boolean isDrained) {
-    return expiry == null ? null : expiry.createReport(edge, isDrained);
+    return expiry == null ? null : expiry.createReport(edge, computeStride(edge), isDrained);
   }
 
   private void scheduleCursors(int edge) {

@@ -74,7 +74,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
                         context,
                         store,
                         window,
-                        ownerIds.size(),
+                        ownerIds,
                         deltas::getProgressMillis,
                         Objects.requireNonNull(metadata.expiry())))
             .orElse(null);
@@ -149,6 +149,12 @@ public final class PartialTask implements Task, Checkpointer.Subject {
       owners.markCurrent();
     }
     deadline = Math.min(deadline, output.advanceScans(nowNanos));
+    if (expiry != null) {
+      deadline =
+          Math.min(
+              deadline,
+              expiry.prepareRescale(nowNanos, key -> output.findChildEdge(key, 0, key.length)));
+    }
     if (nowNanos < nextFlushNanos) {
       return Math.min(deadline, nextFlushNanos);
     }
@@ -175,6 +181,11 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   public FinalCheckpoint prepareFinalCheckpoint() {
     owners.setStopping(true);
     return deltas.prepareFinalCheckpoint();
+  }
+
+  @Override
+  public boolean isPreparedForRescale() {
+    return expiry != null && expiry.isPreparedForRescale();
   }
 
   @Override
@@ -270,7 +281,12 @@ public final class PartialTask implements Task, Checkpointer.Subject {
   private void applyDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     int edge = output.findEdge(key, offset, length);
     if (expiry != null
-        && !expiry.admitEvents(edge, key, offset, length, delta[RowLayout.VERSION])) {
+        && !expiry.admitEvents(
+            output.findChildEdge(key, offset, length),
+            key,
+            offset,
+            length,
+            delta[RowLayout.VERSION])) {
       return;
     }
     long stamp = changes.recordChange(key, offset, length);

@@ -9,11 +9,14 @@ import dev.braid.core.metadata.StoredSlots;
 import dev.braid.core.metadata.StoredWindowCounts;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.WindowKey;
+import dev.braid.core.task.TaskContext;
 import dev.braid.state.Horizon;
 import dev.braid.state.KeyFilter;
 import dev.braid.state.KeyTime;
 import dev.braid.state.LazyTable;
+import dev.braid.state.RowPage;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
 import java.util.Arrays;
@@ -59,6 +62,11 @@ final class Slots {
   private final @Nullable KeyTime windowEnd;
 
   private long keyCount;
+
+  private @Nullable Recount recount;
+
+  /** {@code counts} has the slots of the keys that {@code scan} has passed. */
+  private record Recount(RowRecount scan, WindowCounts counts) {}
 
   Slots(TaskStore store, ViewPlan view, OwnedRowLayout rowLayout, List<TaskId> candidates) {
     this.store = store;
@@ -186,6 +194,35 @@ final class Slots {
     return Objects.requireNonNull(windowCounts).sumCounts(candidate, horizonMillis);
   }
 
+  /** Begins to derive the counts of each window from the rows, as a child has to (R16). */
+  RowRecount startRecount(TaskContext context, WindowPlan window) {
+    WindowCounts counts = new WindowCounts(window, candidates.size() + 1);
+    recount = new Recount(new RowRecount(context, table, row -> countSlots(row, counts)), counts);
+    return recount.scan();
+  }
+
+  /** Adopts the recount's result for the windows that end after {@code horizonMillis}. */
+  void finishRecount(long horizonMillis) {
+    WindowCounts counts = Objects.requireNonNull(windowCounts);
+    counts.replaceWindowsAfter(horizonMillis, Objects.requireNonNull(recount).counts());
+    keyCount = counts.sumCounts(candidates.size(), Long.MAX_VALUE);
+    recount = null;
+  }
+
+  private void countSlots(RowPage.Row row, WindowCounts target) {
+    if (row.blobs()[slotBlobIndex] == null) {
+      return;
+    }
+    long[] counts = target.getCounts(row.key(), 0, row.key().length);
+    counts[candidates.size()]++;
+    for (Slot slot : SlotList.decodeList(row.blobs()[slotBlobIndex], layout).slots()) {
+      if (slot.resetCount() == resetCounts[slot.candidate()]
+          && isCounted(slot, row.key(), row.key().length)) {
+        counts[slot.candidate()] += slot.getVersion();
+      }
+    }
+  }
+
   long countKeys() {
     return keyCount;
   }
@@ -204,19 +241,25 @@ final class Slots {
 
   /** Adds {@code slot} to the key's current {@code list}, and returns the new list. */
   private SlotList writeSlot(byte[] key, SlotList list, Slot slot) {
-    int newKeyCount = list.slots().isEmpty() ? 1 : 0;
-    keyCount += newKeyCount;
+    keyCount += list.slots().isEmpty() ? 1 : 0;
     if (windowCounts != null) {
-      long[] counts = windowCounts.getCounts(key, 0, key.length);
-      counts[slot.candidate()] +=
-          slot.getVersion() - list.findPredecessor(slot).map(Slot::getVersion).orElse(0L);
-      counts[candidates.size()] += newKeyCount;
+      countChange(windowCounts, key, list, slot);
+    }
+    if (recount != null && recount.scan().hasPassed(key, 0, key.length)) {
+      countChange(recount.counts(), key, list, slot);
     }
     SlotList updated = list.withSlot(slot);
     Arrays.fill(blobBuffer, null);
     blobBuffer[slotBlobIndex] = updated.encodeList();
     table.mergeBlobs(table.mergeRow(key, 0, key.length, zeroDelta), blobBuffer);
     return updated;
+  }
+
+  private void countChange(WindowCounts target, byte[] key, SlotList list, Slot slot) {
+    long[] counts = target.getCounts(key, 0, key.length);
+    counts[slot.candidate()] +=
+        slot.getVersion() - list.findPredecessor(slot).map(Slot::getVersion).orElse(0L);
+    counts[candidates.size()] += list.slots().isEmpty() ? 1 : 0;
   }
 
   /** A checkpoint with resident rows has no slot in its lazy table, so no row has to be loaded. */

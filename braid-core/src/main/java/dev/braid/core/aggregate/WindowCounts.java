@@ -88,6 +88,15 @@ final class WindowCounts {
     return endMillis;
   }
 
+  /**
+   * Replaces the counters of the windows that end after {@code endMillis} by those of {@code
+   * other}.
+   */
+  void replaceWindowsAfter(long endMillis, WindowCounts other) {
+    countsByWindowEnd.tailMap(endMillis, false).clear();
+    countsByWindowEnd.putAll(other.countsByWindowEnd.tailMap(endMillis, false));
+  }
+
   StoredWindowCounts captureState() {
     return new StoredWindowCounts(
         countsByWindowEnd.entrySet().stream()

@@ -9,6 +9,7 @@ import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.metadata.StoredChildCounts;
 import dev.braid.core.metadata.StoredExpiry;
 import dev.braid.core.metadata.StoredResultState;
 import dev.braid.core.plan.WindowPlan;
@@ -88,6 +89,7 @@ final class WindowExpiry {
   private final HorizonRecovery recovery;
   private final HorizonLimit horizonLimit;
   private final RowWriteTimes writeTimes;
+  private final ExpirySplit split;
   private final long[] partialProgressMillis;
 
   /** The candidates that have reported their discarded events for the current horizon. */
@@ -132,7 +134,8 @@ final class WindowExpiry {
       Slots slots,
       Owner owner,
       WindowPlan window,
-      StoredExpiry stored) {
+      StoredExpiry stored,
+      @Nullable StoredChildCounts childCounts) {
     int fanOut = context.getTopology().parallelism().fanOut();
     this.context = context;
     this.store = store;
@@ -150,6 +153,7 @@ final class WindowExpiry {
     horizonLimit = new HorizonLimit(context, store.getBackup());
     recovery =
         new HorizonRecovery(context, store, expiredCount, lossDetector, stored.isRestoring());
+    split = new ExpirySplit(context, store, slots, window, childCounts);
     restoredSealedMillis = sealedMillis;
     wasHorizonFinal =
         stored.isHorizonFinal()
@@ -203,6 +207,7 @@ final class WindowExpiry {
     } else {
       expiredCount.addEvents(eventCount);
     }
+    split.addExpiredEvents(key, offset, length, eventCount, endMillis > horizonMillis);
     return false;
   }
 
@@ -288,6 +293,10 @@ final class WindowExpiry {
     return hasRestoredResultState;
   }
 
+  ExpirySplit getSplit() {
+    return split;
+  }
+
   ResultLossDetector getLossDetector() {
     return lossDetector;
   }
@@ -337,6 +346,12 @@ final class WindowExpiry {
       }
       expiredCount.finishReplay();
     }
+    long splitDeadline = isStarted ? split.step(nowNanos) : Clock.NEVER;
+    if (isStarted && split.isHorizonFrozen()) {
+      // No horizon has passed the record, and this one cannot reach a higher bound for now.
+      restoredMaxHorizonMillis =
+          Math.min(restoredMaxHorizonMillis, split.getRecordedHorizonMillis());
+    }
     if (!isAdvancing(computeBoundMillis())) {
       lastAdvanceNanos = nowNanos;
     }
@@ -351,7 +366,7 @@ final class WindowExpiry {
     if (unconfirmed == null) {
       expireStoredRows();
     }
-    return horizonMillis < sealedMillis ? nextAttemptNanos : Clock.NEVER;
+    return Math.min(splitDeadline, horizonMillis < sealedMillis ? nextAttemptNanos : Clock.NEVER);
   }
 
   Checkpointer.Urgency getUrgency() {
@@ -451,10 +466,16 @@ final class WindowExpiry {
         recovery.finishRestore();
         context.requestStep();
       }
-    } else if (writtenMillis > horizonMillis && !owner.lacksSinkOutput()) {
-      horizonLimit.maybeRequestBackup(writtenMillis, isBackupUrgent(), nowNanos);
+    } else if (computeHorizonTarget() > horizonMillis && !owner.lacksSinkOutput()) {
+      horizonLimit.maybeRequestBackup(computeHorizonTarget(), isBackupUrgent(), nowNanos);
       raiseHorizon(horizonLimit.getMillis());
     }
+  }
+
+  private long computeHorizonTarget() {
+    return split.isHorizonFrozen()
+        ? Math.min(writtenMillis, split.getRecordedHorizonMillis())
+        : writtenMillis;
   }
 
   /** Returns the highest horizon that this epoch or an earlier one can have had. */
@@ -500,6 +521,7 @@ final class WindowExpiry {
       announcedMillis = Math.max(announcedMillis, millis);
       expiredCount.expireWindows(new Horizon(windowEnd, millis));
       writeTimes.expireWindows(millis);
+      split.expireWindows(new Horizon(windowEnd, millis));
       if (horizonLimit.getMillis() >= millis) {
         expiredCount.discardIncludedCounts();
       }

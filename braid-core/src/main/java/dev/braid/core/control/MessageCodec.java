@@ -210,7 +210,7 @@ public final class MessageCodec {
   }
 
   private static final int HANDOVER_FLAG = 1;
-  private static final int INDEPENDENT_CHILD_FLAG = 2;
+  private static final int PREPARED_FLAG = 2;
 
   private MessageCodec() {}
 
@@ -337,7 +337,10 @@ public final class MessageCodec {
     writer.writeVarLong(report.knownSinkCount());
     writer.writeByte(
         (report.needsHandover() ? HANDOVER_FLAG : 0)
-            | (report.isIndependentChild() ? INDEPENDENT_CHILD_FLAG : 0));
+            | (report.preparedOwnerCount() > 0 ? PREPARED_FLAG : 0));
+    if (report.preparedOwnerCount() > 0) {
+      writer.writeVarLong(report.preparedOwnerCount());
+    }
     report.checkpoints().writeTo(writer);
     ResultLoss.writeList(report.resultLosses(), writer);
   }
@@ -365,7 +368,7 @@ public final class MessageCodec {
         stopProgress,
         knownSinkCount,
         (flags & HANDOVER_FLAG) != 0,
-        (flags & INDEPENDENT_CHILD_FLAG) != 0,
+        (flags & PREPARED_FLAG) != 0 ? reader.readVarInt() : 0,
         CheckpointRecord.readFrom(reader),
         ResultLoss.readList(reader));
   }

@@ -3,10 +3,12 @@ package dev.braid.core.coordinator;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.job.CheckpointRecord;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -72,7 +74,9 @@ final class CheckpointRecordPlanner {
     for (TaskPlacement request : reports.listCheckpointRecordRequests(state)) {
       TaskPlacement placement = edited.findPlacement(request.getKey());
       // A repair in the same draft starts the next epoch, and may lower its record.
-      if (placement != null && placement.epoch() == request.epoch()) {
+      if (placement != null
+          && placement.epoch() == request.epoch()
+          && !isHorizonFrozen(edited, placement)) {
         draft.putTask(placement.withCheckpoints(request.checkpoints()));
       }
     }
@@ -86,5 +90,15 @@ final class CheckpointRecordPlanner {
   private static boolean hasNewRecord(TaskPlacement placement, ClusterState previous) {
     TaskPlacement earlier = previous.findPlacement(placement.getKey());
     return earlier != null && !earlier.checkpoints().equals(placement.checkpoints());
+  }
+
+  /**
+   * Returns whether the task is a parent whose recorded horizon divides its counts among the
+   * children (R16).
+   */
+  private static boolean isHorizonFrozen(ClusterState state, TaskPlacement placement) {
+    JobTopology job = Objects.requireNonNull(state.findJob(placement.jobId())).getTopology();
+    return job.sealsWindows(placement.task())
+        && job.parallelism().getModulus(placement.task()) < job.parallelism().aggregateCount();
   }
 }

@@ -10,7 +10,7 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
-import dev.braid.core.plan.ViewPlan;
+import dev.braid.state.Horizon;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -99,11 +99,11 @@ final class RescaleOperation implements Operation<JobTopology> {
           "job '%s' has DISTINCT ON, whose ids cannot be divided among more tasks"
               .formatted(topology.name()));
     }
-    for (ViewPlan view : topology.plan().views()) {
-      if (view.findExpiringWindow().isPresent()) {
+    for (TaskPlacement task : job.listPlacements()) {
+      if (topology.sealsWindows(task.task()) && !isHorizonRecorded(topology, task)) {
         throw createConflict(
-            "view '%s' has a retention, and the counts of its expired events cannot be divided among more tasks"
-                .formatted(view.name()));
+            "%s has yet to record how far its windows have expired; try again once the job has run, or else once that task has expired another window"
+                .formatted(topology.getTaskName(task.task())));
       }
     }
     // The children of a task that such a gap names would not know of it.
@@ -114,6 +114,17 @@ final class RescaleOperation implements Operation<JobTopology> {
       throw createConflict(
           "a release before 0.5.0 has accepted a loss for one of its aggregate tasks; start a new job from its state with `braid submit --from`, and rescale that");
     }
+  }
+
+  /**
+   * The horizon of an upgraded owner, or of one that has started from another job's state, can be
+   * above its record.
+   */
+  private static boolean isHorizonRecorded(JobTopology job, TaskPlacement owner) {
+    return owner.checkpoints().horizonMillis() != Horizon.NO_TIME
+        && (job.origin() == null
+            || job.origin().findLostHorizon(owner.task())
+                <= owner.checkpoints().getRecordedHorizonMillis());
   }
 
   private OperationException createConflict(String cause) {

@@ -144,8 +144,10 @@ final class RescalePlanner {
     Rescale rescale = Objects.requireNonNull(topology.parallelism().rescale());
     for (TaskPlacement task : job.listPlacements()) {
       TaskReport report = reports.findReport(task);
-      // An unsplit parent may still report that it was an independent child of the last rescale.
-      if (report != null && report.isIndependentChild() && rescale.isSplit(task.task())) {
+      if (task.task().kind() == TaskKind.AGGREGATE
+          && rescale.isSplit(task.task())
+          && report != null
+          && report.preparedOwnerCount() == progress.aggregateCount) {
         progress.independentChildren.add(task.task());
       }
     }
@@ -227,7 +229,10 @@ final class RescalePlanner {
           parentRouter.countOwnerGroups(sink);
     }
     return job.listPlacements().stream()
-        .filter(task -> splits.hasReadyChildren(job, task.task()))
+        .filter(
+            task ->
+                splits.hasReadyChildren(job, task.task())
+                    && splits.hasPreparedExpiry(job, task.task()))
         .sorted(
             Comparator.comparingInt((TaskPlacement task) -> task.task().stage())
                 .thenComparingInt(

@@ -14,6 +14,7 @@ import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.routing.KeyRouter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,21 @@ final class SplitPlanner {
   }
 
   /**
+   * Returns whether the backups of {@code parent} and of its partial tasks count expired events by
+   * child.
+   */
+  boolean hasPreparedExpiry(JobState job, TaskId parent) {
+    JobTopology topology = job.getTopology();
+    return !topology.sealsWindows(parent)
+        || Stream.concat(Stream.of(parent), new KeyRouter(topology).listCandidates(parent).stream())
+            .map(task -> reports.findReport(job.getPlacement(task)))
+            .allMatch(
+                report ->
+                    report != null
+                        && report.preparedOwnerCount() == topology.parallelism().aggregateCount());
+  }
+
+  /**
    * Splits each parent to which {@code draft} gives a next epoch after a handover. No worker knows
    * of that epoch yet, so it can be the first child's. Any other parent restarts as it is.
    *
@@ -70,7 +86,9 @@ final class SplitPlanner {
     }
     Map<TaskId, Integer> firstChildEpochs = new LinkedHashMap<>();
     for (TaskId parent : stoppedParents) {
-      if (job.getEpoch(parent) > stored.getEpoch(parent) && hasReadyChildren(job, parent)) {
+      if (job.getEpoch(parent) > stored.getEpoch(parent)
+          && hasReadyChildren(job, parent)
+          && hasPreparedExpiry(stored, parent)) {
         firstChildEpochs.put(parent, startChildren(draft, job, parent));
       }
     }

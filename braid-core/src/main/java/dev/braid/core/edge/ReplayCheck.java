@@ -37,7 +37,10 @@ final class ReplayCheck {
       TaskContext context, TaskStore store, long[] cursors, boolean replaysLostState) {
     TaskId task = context.getId();
     boolean hasCheckpoint = store.getRestoredCheckpoint().isPresent();
-    if (replaysLostState && !hasCheckpoint && context.getTopology().sealsWindows(task)) {
+    if (replaysLostState
+        && !hasCheckpoint
+        && (context.getTopology().sealsWindows(task)
+            || context.getRouter().mayHaveSplitExpiry(task))) {
       throw new PermanentFailureException(
           "the task has written checkpoints, but none is left under its storage prefix, and it has no backup",
           Diagnosis.ofKind(Kind.STATE_LOST));

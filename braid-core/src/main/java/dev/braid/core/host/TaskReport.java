@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  * @param knownSinkCount the number of sinks in the task's copy of the job
  * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
- * @param isIndependentChild whether the task is a child that needs none of its parent's objects
- *     (R16)
+ * @param preparedOwnerCount the target of the last rescale for whose next step the epoch has been
+ *     ready, or 0 (R16). A child then needs none of its parent's objects.
  * @param checkpoints what the cluster state is to record of the task's checkpoints
  * @param resultLosses the losses that an owner has found, and the operator has yet to accept
  */
@@ -30,7 +30,7 @@ public record TaskReport(
     StopProgress stopProgress,
     int knownSinkCount,
     boolean needsHandover,
-    boolean isIndependentChild,
+    int preparedOwnerCount,
     CheckpointRecord checkpoints,
     List<ResultLoss> resultLosses) {
   public TaskReport(
@@ -51,7 +51,7 @@ public record TaskReport(
         StopProgress.NONE,
         0,
         false,
-        false,
+        0,
         CheckpointRecord.NONE,
         List.of());
   }

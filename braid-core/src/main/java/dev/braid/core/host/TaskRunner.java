@@ -13,7 +13,6 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
-import dev.braid.core.job.Rescale;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -77,7 +76,7 @@ final class TaskRunner {
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
   private boolean hasBeenRunning;
-  private boolean hasReportedIndependence;
+  private int preparedOwnerCount;
   private CheckpointRecord reportedCheckpoints = CheckpointRecord.NONE;
   private long restoredBytes;
   private @Nullable String endCause;
@@ -396,12 +395,11 @@ final class TaskRunner {
     updateStopActivity(current, task, nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     CheckpointRecord checkpoints = task.describeCheckpoints();
-    boolean isIndependent = state != TaskState.RESTORING && isChild() && current.isIndependent();
-    if (!checkpoints.equals(reportedCheckpoints) || isIndependent != hasReportedIndependence) {
+    if (!checkpoints.equals(reportedCheckpoints)) {
       reportedCheckpoints = checkpoints;
-      hasReportedIndependence = isIndependent;
       sendReport();
     }
+    updateRescaleProgress(current, task);
     if (state != TaskState.RESTORING && task.isPublishing()) {
       setState(task.isCurrent() ? TaskState.RUNNING : TaskState.LAGGING);
     } else if (state != TaskState.RESTORING) {
@@ -607,14 +605,17 @@ final class TaskRunner {
     return state.isPublishing() && loaded != null && loaded.isOutdated();
   }
 
-  /**
-   * Returns whether a split of the rescale that was in progress at the epoch's start made the task.
-   */
-  private boolean isChild() {
-    Rescale rescale = parallelism.rescale();
-    return rescale != null
-        && assignment.task().kind() == TaskKind.AGGREGATE
-        && rescale.isSplit(assignment.task());
+  private void updateRescaleProgress(LoadedTask current, Task task) {
+    Parallelism target = placement.getTopology().parallelism();
+    if (target.rescale() != null
+        && preparedOwnerCount < target.aggregateCount()
+        && state != TaskState.RESTORING
+        && !target.rescale().isOutdatedSender(assignment.task(), getEpoch())
+        && task.isPreparedForRescale()
+        && (!placement.getTopology().inheritsState(assignment.task()) || current.isIndependent())) {
+      preparedOwnerCount = target.aggregateCount();
+      sendReport();
+    }
   }
 
   private boolean hasEnded() {
@@ -673,7 +674,7 @@ final class TaskRunner {
                 stopProgress,
                 placement.getTopology().results().size(),
                 needsHandover(),
-                hasReportedIndependence,
+                preparedOwnerCount,
                 reportedCheckpoints,
                 resultLosses));
   }

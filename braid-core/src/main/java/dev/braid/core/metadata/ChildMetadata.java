@@ -1,12 +1,18 @@
 package dev.braid.core.metadata;
 
+import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.routing.Shard;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the metadata of a parent's checkpoint into that of one child (R16). The cursors,
@@ -42,17 +48,70 @@ public final class ChildMetadata {
     StoredSlots slots = parent.slots();
     return new OwnerMetadata(
         parent.cursors(),
-        // Only the sum of all owners' counts of split keys is exact from here on.
-        new StoredSlots(
-            slots.resetCounts(),
-            child.equals(parentId) ? slots.keyCount() : 0,
-            slots.windowCounts(),
-            slots.baseSealMillis()),
+        // The first child has the totals of all slots. With a retention, each child then recounts.
+        child.equals(parentId)
+            ? slots
+            : new StoredSlots(
+                slots.resetCounts(), 0, StoredWindowCounts.EMPTY, slots.baseSealMillis()),
         parent.slotPositions(),
         parent.coveredStamps(),
         parent.markers(),
-        parent.expiry(),
+        parent.expiry() == null ? null : selectExpiry(parent.expiry(), parent.childCounts(), shard),
         sinks);
+  }
+
+  private static StoredExpiry selectExpiry(
+      StoredExpiry parent, @Nullable StoredChildCounts childCounts, Shard shard) {
+    if (childCounts == null || childCounts.ownerCount() != shard.modulus()) {
+      throw new FormatException("it precedes the backup that its task wrote for the split");
+    }
+    int childNumber = shard.index() / (shard.modulus() / childCounts.ownCounts().length);
+    return new StoredExpiry(
+        parent.announcedMillis(),
+        parent.sealedMillis(),
+        parent.horizonMillis(),
+        parent.maxHorizonMillis(),
+        parent.isHorizonFinal(),
+        parent.isRestoring(),
+        selectCounts(parent.counts(), childCounts, childNumber),
+        parent.resultState(),
+        parent.writeTimes());
+  }
+
+  /** The first child gets all that {@code parts} does not assign to another one. */
+  private static StoredExpiredCounts selectCounts(
+      StoredExpiredCounts totals, StoredChildCounts parts, int childNumber) {
+    boolean isFirstChild = childNumber == 0;
+    ToLongFunction<long[]> selectPart =
+        counts -> isFirstChild ? -Arrays.stream(counts).skip(1).sum() : counts[childNumber];
+    Map<Long, Long> provisionalCounts = new TreeMap<>();
+    if (isFirstChild) {
+      totals
+          .provisionalCounts()
+          .windows()
+          .forEach(window -> provisionalCounts.put(window.endMillis(), window.counts()[0]));
+    }
+    parts
+        .provisionalCounts()
+        .windows()
+        .forEach(
+            window ->
+                provisionalCounts.merge(
+                    window.endMillis(), selectPart.applyAsLong(window.counts()), Long::sum));
+    return new StoredExpiredCounts(
+        (isFirstChild ? totals.ownCount() : 0) + selectPart.applyAsLong(parts.ownCounts()),
+        isFirstChild ? totals.includedCounts() : new long[totals.includedCounts().length],
+        StoredExpiredCounts.UNKNOWN,
+        StoredWindowCounts.EMPTY,
+        new StoredWindowCounts(
+            provisionalCounts.entrySet().stream()
+                .filter(window -> window.getValue() > 0)
+                .map(
+                    window ->
+                        new StoredWindowCounts.Window(
+                            window.getKey(), new long[] {window.getValue()}))
+                .toList()),
+        totals.mergedEndMillis());
   }
 
   private static StoredSinkEdge selectKeys(StoredSinkEdge edge, Shard shard) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiry null unless the view has a retention
  * @param sinks in the order of the view's sinks. The list ends before the first sink that the task
  *     did not feed.
+ * @param childCounts null unless the view has a retention, and the task is about to be split
  */
 public record OwnerMetadata(
     StoredCursors cursors,
@@ -26,8 +27,22 @@ public record OwnerMetadata(
     long[] coveredStamps,
     @Nullable StoredMarkers markers,
     @Nullable StoredExpiry expiry,
-    List<StoredSink> sinks)
+    List<StoredSink> sinks,
+    @Nullable StoredChildCounts childCounts)
     implements ReceiverMetadata {
+
+  /** Creates the metadata of an owner that is no parent. */
+  public OwnerMetadata(
+      StoredCursors cursors,
+      StoredSlots slots,
+      List<InputPosition> slotPositions,
+      long[] coveredStamps,
+      @Nullable StoredMarkers markers,
+      @Nullable StoredExpiry expiry,
+      List<StoredSink> sinks) {
+    this(cursors, slots, slotPositions, coveredStamps, markers, expiry, sinks, null);
+  }
+
   static OwnerMetadata createInitial(JobTopology job, TaskId task) {
     int fanOut = job.parallelism().fanOut();
     boolean hasRetention = job.plan().views().get(task.stage()).findExpiringWindow().isPresent();
@@ -52,7 +67,10 @@ public record OwnerMetadata(
         sections.readOptionalSection(Section.MARKERS, StoredMarkers::readFrom).orElse(null),
         sections.readOptionalSection(Section.OWNER_EXPIRY, StoredExpiry::readFrom).orElse(null),
         sections.readSection(
-            Section.SINKS, reader -> FieldCodec.readList(reader, StoredSink::readFrom)));
+            Section.SINKS, reader -> FieldCodec.readList(reader, StoredSink::readFrom)),
+        sections
+            .readOptionalSection(Section.CHILD_COUNTS, StoredChildCounts::readFrom)
+            .orElse(null));
   }
 
   void writeSections(SectionWriter sections) {
@@ -72,5 +90,8 @@ public record OwnerMetadata(
     sections.writeSection(
         Section.SINKS,
         writer -> FieldCodec.writeList(writer, sinks, (target, sink) -> sink.writeTo(target)));
+    if (childCounts != null) {
+      sections.writeSection(Section.CHILD_COUNTS, childCounts::writeTo);
+    }
   }
 }

@@ -25,7 +25,10 @@ public record PartialMetadata(
         StoredChangeLog.EMPTY,
         /* mayPrecedeLostState= */ false,
         hasRetention
-            ? StoredPartialExpiry.createInitial(new KeyRouter(job).listOwners(task).size())
+            ? StoredPartialExpiry.createInitial(
+                new KeyRouter(job.parallelism().rescale() == null ? job : job.deriveParentJob())
+                    .listOwners(task)
+                    .size())
             : null);
   }
 

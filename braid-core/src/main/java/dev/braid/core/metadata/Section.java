@@ -23,7 +23,8 @@ enum Section {
   MARKERS(98),
   OWNER_EXPIRY(99),
   SINKS(100),
-  SLOT_POSITIONS(101);
+  SLOT_POSITIONS(101),
+  CHILD_COUNTS(102);
 
   private final int tag;
 

@@ -4,7 +4,9 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.state.Horizon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,33 @@ public record StoredPartialExpiry(
     Arrays.fill(horizons, Horizon.NO_TIME);
     return new StoredPartialExpiry(
         horizons, new long[ownerCount], StoredWindowCounts.EMPTY, new ExpiryBackup[ownerCount]);
+  }
+
+  /**
+   * Returns this state for {@code ownerCount} parents, each with the highest horizon of its
+   * children (R16).
+   */
+  public StoredPartialExpiry mergeChildren(int ownerCount) {
+    if (horizons.length <= ownerCount) {
+      return this;
+    }
+    StoredPartialExpiry merged = createInitial(ownerCount);
+    for (int edge = 0; edge < horizons.length; edge++) {
+      merged.horizons[edge % ownerCount] =
+          Math.max(merged.horizons[edge % ownerCount], horizons[edge]);
+      merged.discardedCounts[edge % ownerCount] += discardedCounts[edge];
+    }
+    List<StoredWindowCounts.Window> windows = new ArrayList<>();
+    for (StoredWindowCounts.Window window : eventCounts.windows()) {
+      long[] counts = new long[ownerCount];
+      for (int edge = 0; edge < horizons.length; edge++) {
+        boolean isExpired = window.endMillis() <= merged.horizons[edge % ownerCount];
+        (isExpired ? merged.discardedCounts : counts)[edge % ownerCount] += window.counts()[edge];
+      }
+      windows.add(new StoredWindowCounts.Window(window.endMillis(), counts));
+    }
+    return new StoredPartialExpiry(
+        merged.horizons, merged.discardedCounts, new StoredWindowCounts(windows), merged.backups);
   }
 
   static StoredPartialExpiry readFrom(ByteReader reader) {

@@ -56,6 +56,13 @@ public final class BaseMetadata {
     } else if (metadata instanceof PartialMetadata partial && partial.expiry() != null) {
       // These copies of an owner's expiry may be later than its base.
       Arrays.fill(partial.expiry().backups(), null);
+      // The original may have been cancelled during a rescale.
+      metadata =
+          new PartialMetadata(
+              partial.cursors(),
+              partial.changeLog(),
+              partial.mayPrecedeLostState(),
+              partial.expiry().mergeChildren(new KeyRouter(job).listOwners(task).size()));
     }
     return MetadataCodec.encodeMetadata(metadata);
   }

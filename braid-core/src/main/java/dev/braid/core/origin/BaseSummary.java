@@ -30,9 +30,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Summarizes the base checkpoints of a new job one by one, and then decides how the job starts. */
 final class BaseSummary {
@@ -49,6 +52,11 @@ final class BaseSummary {
 
   private final List<StartLoss> splitEventLosses = new ArrayList<>();
   private final List<StartLoss> importLosses = new ArrayList<>();
+
+  /** The tasks with an empty base whose former state may have had a sibling's counts (R16). */
+  private final Set<TaskId> tasksWithLostCounts =
+      new TreeSet<>(Comparator.comparingInt(TaskId::pack));
+
   private int highestEpoch;
 
   BaseSummary(JobTopology job) {
@@ -78,6 +86,9 @@ final class BaseSummary {
       getCoverage(task).recordSource(source);
       return;
     }
+    if (isEmptyBase(checkpoint) && new KeyRouter(job).mayHaveSplitExpiry(task)) {
+      tasksWithLostCounts.add(task);
+    }
     if (lacksImportedRows(task, checkpoint)) {
       TaskId firstSource = TaskId.ofSource(job.findGroup(task.stage()), 0);
       importLosses.add(
@@ -106,8 +117,11 @@ final class BaseSummary {
     return origin.kind() != JobOrigin.Kind.IMPORT
         && task.kind() == TaskKind.AGGREGATE
         && origin.importedViews().contains(task.stage())
-        && checkpoint.id().equals(SortedRunWriter.BASE_ID)
-        && checkpoint.listSections().isEmpty();
+        && isEmptyBase(checkpoint);
+  }
+
+  private static boolean isEmptyBase(Manifest checkpoint) {
+    return checkpoint.id().equals(SortedRunWriter.BASE_ID) && checkpoint.listSections().isEmpty();
   }
 
   /** Returns the highest epoch that has written a base checkpoint. */
@@ -166,6 +180,7 @@ final class BaseSummary {
     importLosses.sort(Comparator.comparingInt(loss -> loss.tasks().get(0).pack()));
     losses.addAll(importLosses);
     losses.addAll(listDiscardedWindows());
+    tasksWithLostCounts.forEach(task -> findLostCount(task).ifPresent(losses::add));
     origin.findings().stream()
         .filter(finding -> finding.kind() != Diagnosis.Kind.UNREADABLE)
         // These findings do not tell at which offset the loss begins.
@@ -211,6 +226,27 @@ final class BaseSummary {
           }
         });
     return losses;
+  }
+
+  /** The loss names only partial tasks, since an owner would adopt its time as its horizon. */
+  private Optional<StartLoss> findLostCount(TaskId task) {
+    return Stream.of(sealedMillis, discardedMillis)
+        .flatMap(millisByOwner -> millisByOwner.entrySet().stream())
+        .filter(owner -> TaskId.unpack(owner.getKey()).stage() == task.stage())
+        .map(Map.Entry::getValue)
+        .filter(millis -> millis != Horizon.NO_TIME)
+        .max(Long::compare)
+        .map(
+            millis ->
+                new StartLoss(
+                    Diagnosis.Kind.EXPIRY_LOST,
+                    TaskId.ofSource(job.findGroup(task.stage()), 0),
+                    0,
+                    0,
+                    task.kind() == TaskKind.PARTIAL
+                        ? List.of(task)
+                        : new KeyRouter(job).listCandidates(task),
+                    millis));
   }
 
   /** Returns whether the owner's slots are from before the last reset of one of its candidates. */

@@ -160,7 +160,8 @@ public final class RepairPlanner {
       return;
     }
     // With an earlier release's acceptance, the rebuilt owner would not stop at an inexact count.
-    if (task.kind() == TaskKind.AGGREGATE && job.repairs().permitsExpiryLoss(task)) {
+    if ((task.kind() == TaskKind.AGGREGATE && job.repairs().permitsExpiryLoss(task))
+        || new KeyRouter(job).mayHaveSplitExpiry(task)) {
       throw createExpiryRefusal(task);
     }
     int group = job.findGroup(task.stage());

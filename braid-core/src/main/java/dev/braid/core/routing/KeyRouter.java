@@ -2,9 +2,11 @@ package dev.braid.core.routing;
 
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.state.table.DistributedKey;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -21,10 +23,12 @@ import java.util.stream.IntStream;
 public final class KeyRouter {
   private final Parallelism parallelism;
   private final List<ResultTopic> results;
+  private final JobPlan plan;
 
   public KeyRouter(JobTopology topology) {
     this.parallelism = topology.parallelism();
     this.results = topology.results();
+    this.plan = topology.plan();
   }
 
   public TaskId getOwner(int view, byte[] key) {
@@ -156,5 +160,24 @@ public final class KeyRouter {
 
   private static int computeGcd(int left, int right) {
     return right == 0 ? left : computeGcd(right, left % right);
+  }
+
+  /**
+   * Returns whether a split may have given the totals of some expired events of {@code task} to
+   * another owner than their key's (R16). A replay from the empty state would assign them by key.
+   */
+  public boolean mayHaveSplitExpiry(TaskId task) {
+    Integer originalCount = parallelism.originalAggregateCount();
+    if (originalCount == null
+        || (task.kind() != TaskKind.AGGREGATE && task.kind() != TaskKind.PARTIAL)
+        || plan.views().get(task.stage()).findExpiringWindow().isEmpty()) {
+      return false;
+    }
+    Rescale rescale = parallelism.rescale();
+    if (rescale == null || rescale.parentCount() > originalCount) {
+      return parallelism.aggregateCount() > originalCount;
+    }
+    return (task.kind() == TaskKind.PARTIAL ? listOwners(task) : List.of(task))
+        .stream().anyMatch(rescale::isSplit);
   }
 }

@@ -106,4 +106,13 @@ public interface Task {
 
   /** Releases Kafka clients and buffer memory. */
   default void close() {}
+
+  /**
+   * Returns whether the task's backup has the counts of expired events that the next step of the
+   * current rescale needs (R16). For a parent and a partial task, that step is the split. For a
+   * child, it is the deletion of the parent.
+   */
+  default boolean isPreparedForRescale() {
+    return false;
+  }
 }

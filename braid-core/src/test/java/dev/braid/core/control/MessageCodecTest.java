@@ -167,7 +167,7 @@ class MessageCodecTest {
                         StopProgress.CANCELLATION, FinalCheckpoint.DELIVERED, -7, 3, 5),
                     2,
                     true,
-                    /* isIndependentChild= */ true,
+                    /* preparedOwnerCount= */ 32,
                     new CheckpointRecord(true, 1L << 41, 7),
                     List.of(new ResultLoss(1, 7, -5, 1L << 41))))),
         new ControlMessage.PartitionCount(1, 2, 12),

@@ -205,7 +205,7 @@ final class TestWorker extends TestProcess {
                 : StopProgress.NONE,
             0,
             false,
-            /* isIndependentChild= */ false,
+            /* preparedOwnerCount= */ 0,
             checkpoints,
             List.of());
     submitAction(0, () -> agent.handleTaskReport(report));

@@ -145,7 +145,7 @@ class RepairPlannerTest {
         StopProgress.NONE,
         0,
         false,
-        /* isIndependentChild= */ false,
+        /* preparedOwnerCount= */ 0,
         CheckpointRecord.NONE,
         List.of());
   }

@@ -53,6 +53,14 @@ public final class ExpiryChecker {
     viewsWithLostCount.set(view);
   }
 
+  /**
+   * Declares that the first child of a split replaces {@code parent}, and passes a part of its
+   * count on.
+   */
+  public void recordSplit(TaskId parent) {
+    reportedValues.remove(new TaskValue(parent, TaskMetric.EXPIRED_EVENTS));
+  }
+
   public void checkObservation(Observation observation) {
     KeyHistory key = observation.key();
     long startNanos = context.getNanos();
