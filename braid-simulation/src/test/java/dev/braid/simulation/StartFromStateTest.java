@@ -281,6 +281,42 @@ class StartFromStateTest {
   }
 
   @Test
+  void viewThatIsAddedAfterTheStartNeedsNoBase() {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.startsWithoutSink = true;
+              options.viewCount = 2;
+            });
+    produceEventsOfTwoViews(job);
+    ScriptedJob next = JobSuccession.startExactly(job);
+    next.simulation.runUntilAllTasksRun();
+
+    next.simulation.runUntil("the update succeeds", next.addSink());
+
+    produceEventsOfTwoViews(next);
+    next.assertConverges();
+    JobTopology topology = next.simulation.getTopology();
+    assertThat(topology.hasBase(next.owner)).isTrue();
+    assertThat(topology.hasBase(new TaskId(TaskKind.AGGREGATE, 1, 0))).isFalse();
+  }
+
+  @Test
+  void partitionThatIsAddedAfterTheStartNeedsNoBase() {
+    produceAndSaveEvents(3);
+    ScriptedJob next = JobSuccession.startExactly(job);
+    next.assertConverges();
+
+    next.simulation.getKafka().addInputPartition(0);
+    next.produceColdEvents(2, 20);
+
+    next.assertConverges();
+    JobTopology topology = next.simulation.getTopology();
+    assertThat(topology.hasBase(TaskId.ofSource(1))).isTrue();
+    assertThat(topology.hasBase(TaskId.ofSource(2))).isFalse();
+  }
+
+  @Test
   void baseIsABackupFromWhichTheGapIsCrossedAgain() {
     produceAndSaveEvents(2);
     Runnable rollback = captureState(job, job.owner);

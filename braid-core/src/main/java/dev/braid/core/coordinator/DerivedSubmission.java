@@ -215,7 +215,8 @@ public record DerivedSubmission(
             JobOrigin.State.COPYING,
             List.of(),
             copiedFindings == null ? JobOrigin.Kind.JOB : JobOrigin.Kind.COPY,
-            job.origin() == null ? List.of() : job.origin().importedViews()),
+            job.origin() == null ? List.of() : job.origin().importedViews(),
+            /* baseExtent= */ null),
         file);
   }
 

@@ -74,6 +74,7 @@ final class UpdateOperation implements Operation<JobTopology> {
     }
     if (!change.isEmpty()) {
       RescaleOperation.checkNoRescale(moved, "gain views or sinks");
+      moved = moved.withRecordedBaseExtent();
     }
     JobOrigin origin = moved.origin();
     if (moved.awaitsStart() && origin != null && origin.kind() != JobOrigin.Kind.JOB) {

@@ -260,7 +260,7 @@ final class LoadedTask {
       return BackupSpecification.Fallback.NONE;
     }
     JobTopology job = context.getPlacement().getTopology();
-    return job.origin() != null || job.sealsWindows(context.getId())
+    return job.hasBase(context.getId()) || job.sealsWindows(context.getId())
         ? BackupSpecification.Fallback.BACKUP
         : BackupSpecification.Fallback.BACKUP_OR_EMPTY;
   }
@@ -273,7 +273,7 @@ final class LoadedTask {
   }
 
   private Task createStatefulTask(TaskStore restoredStore) {
-    if (context.getPlacement().getTopology().origin() != null
+    if (context.getPlacement().getTopology().hasBase(context.getId())
         && restoredStore.getRestoredCheckpoint().isEmpty()) {
       throw new PermanentFailureException(
           "the job has started from another one's state, but the task has neither a checkpoint nor a backup",

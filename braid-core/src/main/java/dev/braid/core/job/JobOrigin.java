@@ -9,6 +9,7 @@ import dev.braid.state.Horizon;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state from which a job starts. See journal/start-from-state.md and journal/import.md.
@@ -19,6 +20,7 @@ import java.util.Objects;
  * @param findings what the original's tasks had found, until the start is planned
  * @param losses what the new job lacks, once the start is planned
  * @param importedViews the indexes of the views whose rows were imported, here or in an original
+ * @param baseExtent null until the started job gains a view or a partition
  */
 public record JobOrigin(
     String name,
@@ -31,7 +33,8 @@ public record JobOrigin(
     List<StartLoss> losses,
     Kind kind,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> importedViews) {
+        List<Integer> importedViews,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BaseExtent baseExtent) {
 
   /** Version 7 of the cluster state has no {@code kind}. */
   public JobOrigin {
@@ -57,6 +60,11 @@ public record JobOrigin(
     /** The job no longer needs the original. */
     STARTED
   }
+
+  /**
+   * The job's size at its start. The tasks of later groups and partitions have no base checkpoint.
+   */
+  public record BaseExtent(int groupCount, int sourceCount) {}
 
   /**
    * The size of a sink of the original. Checkpoint metadata before version 7 cannot be decoded
@@ -134,7 +142,8 @@ public record JobOrigin(
         State.COPYING,
         List.of(),
         Kind.IMPORT,
-        importedViews);
+        importedViews,
+        null);
   }
 
   /** Returns whether a client uploads the base checkpoint of {@code task}. */
@@ -157,7 +166,23 @@ public record JobOrigin(
         newState,
         newLosses,
         kind,
-        importedViews);
+        importedViews,
+        baseExtent);
+  }
+
+  JobOrigin withBaseExtent(BaseExtent extent) {
+    return new JobOrigin(
+        name,
+        uniqueName,
+        sinkLayouts,
+        acceptsLoss,
+        resumeOffsets,
+        findings,
+        state,
+        losses,
+        kind,
+        importedViews,
+        extent);
   }
 
   /**

@@ -245,7 +245,8 @@ public record JobTopology(
                         group.checksEarlierViews(),
                         group.recompiledViews()))
             .toList();
-    return withInput(grown).withStages(plan, startOffsets, results, groups);
+    JobTopology job = startOffsets.size() > countSources() ? withRecordedBaseExtent() : this;
+    return job.withInput(grown).withStages(plan, startOffsets, results, groups);
   }
 
   public JobTopology withStages(
@@ -420,6 +421,27 @@ public record JobTopology(
    */
   public boolean awaitsStart() {
     return origin != null && origin.state() != JobOrigin.State.STARTED;
+  }
+
+  /**
+   * Returns the job with a record of the tasks that have a base. Call it before adding other tasks.
+   */
+  public JobTopology withRecordedBaseExtent() {
+    return origin == null || awaitsStart() || origin.baseExtent() != null
+        ? this
+        : withOrigin(
+            origin.withBaseExtent(new JobOrigin.BaseExtent(countGroups(), countSources())));
+  }
+
+  /** Returns whether a source, partial or aggregate task starts from a base checkpoint. */
+  public boolean hasBase(TaskId task) {
+    if (origin == null || origin.baseExtent() == null) {
+      return origin != null;
+    }
+    JobOrigin.BaseExtent extent = origin.baseExtent();
+    return task.kind() == TaskKind.SOURCE
+        ? task.stage() < extent.groupCount() && task.index() < extent.sourceCount()
+        : findGroup(task.stage()) < extent.groupCount();
   }
 
   /**
