@@ -97,7 +97,7 @@ class RescaleExpiryTest {
         job.simulation
             .getTopology()
             .getBackupPrefix(kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner);
-    var backups = holdObjectRequests(name -> name.startsWith(prefix));
+    var backups = holdWrites(name -> name.startsWith(prefix));
     script.beginRescale(4);
 
     runFor(20 * SECOND);
@@ -112,7 +112,7 @@ class RescaleExpiryTest {
   void oneChildRestoresTheParentsBackupAndItsSiblingTheLastCheckpoint(int indexOffset) {
     JobTopology parents = job.simulation.getTopology();
     var listings = job.holdStoreRequests(job.owner, "list", "/");
-    var writes = holdObjectRequests(name -> name.contains("-of-4/"));
+    var writes = holdWrites(name -> name.contains("-of-4/"));
     script.beginRescale(4);
     runFor(15 * SECOND);
     listings.releaseItems();
@@ -248,12 +248,13 @@ class RescaleExpiryTest {
     producer.produceEvent(partition, List.of(producer.getEventKey(0, keyName)), false, timeMillis);
   }
 
-  private Interceptor<RemoteService.Request>.Hold holdObjectRequests(Predicate<String> nameFilter) {
+  private Interceptor<RemoteService.Request>.Hold holdWrites(Predicate<String> nameFilter) {
     return job.simulation
         .getBucket()
         .getService()
         .getInterceptor()
         .holdItems(
-            request -> !request.operation().equals("list") && nameFilter.test(request.target()));
+            request ->
+                !request.operation().matches("list|get.*") && nameFilter.test(request.target()));
   }
 }
