@@ -12,6 +12,7 @@ import dev.braid.benchmarks.state.LargeStateCommand;
 import dev.braid.benchmarks.state.PlannedMovesCommand;
 import dev.braid.benchmarks.state.RackLossCommand;
 import dev.braid.benchmarks.state.RecoveryCommand;
+import dev.braid.benchmarks.state.RescaleCommand;
 import dev.braid.benchmarks.state.StoreRequestsCommand;
 import dev.braid.benchmarks.stubs.StubClusterCommand;
 import dev.braid.benchmarks.throughput.ThroughputOptions;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Spec;
       RecoveryCommand.class,
       RackLossCommand.class,
       PlannedMovesCommand.class,
+      RescaleCommand.class,
       LargeStateCommand.class,
       SoakCommand.class,
       StubClusterCommand.class,

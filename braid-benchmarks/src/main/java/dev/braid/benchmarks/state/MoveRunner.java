@@ -57,7 +57,7 @@ record MoveRunner(BenchmarkCluster cluster, String worker) {
   }
 
   /** Lists the pauses of the moves since {@code start}, in milliseconds, by the kind of task. */
-  private static String formatPauses(String phase, Instant start, JsonNode job) {
+  static String formatPauses(String phase, Instant start, JsonNode job) {
     Map<String, List<Long>> pauses = new TreeMap<>();
     for (JsonNode recovery : listMoves(job)) {
       if (Instant.parse(recovery.path("started_at").asText()).isAfter(start)) {

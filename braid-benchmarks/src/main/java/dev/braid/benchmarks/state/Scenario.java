@@ -30,12 +30,15 @@ record Scenario(
     RACK,
     TWO_RACKS,
     /** Nothing fails, but a worker is drained and replaced. */
-    PLANNED_MOVES;
+    PLANNED_MOVES,
+    /** Nothing fails, but the job is rescaled. */
+    RESCALE,
+    WORKER_DURING_RESCALE;
 
     /** Returns the groups of workers that are killed together, in order. */
     List<List<NodeEntry>> selectWorkers(List<NodeEntry> workers) {
       return switch (this) {
-        case NONE, PLANNED_MOVES -> List.of();
+        case NONE, PLANNED_MOVES, RESCALE, WORKER_DURING_RESCALE -> List.of();
         case WORKER -> List.of(workers.subList(1, 2));
         case RACK -> List.of(selectRack(workers, 1));
         case TWO_RACKS -> List.of(selectRack(workers, 1), selectRack(workers, 2));

@@ -155,6 +155,13 @@ final class StateBenchmark {
       lines.addAll(
           new MoveRunner(cluster, cluster.listNodes(NodeRole.WORKER).get(1).id()).runMoves());
       endNanos = System.nanoTime() + SETTLING_TIME.toNanos();
+    } else if (scenario.failure() != Scenario.Failure.NONE) {
+      String killedWorker =
+          scenario.failure() == Scenario.Failure.RESCALE
+              ? null
+              : cluster.listNodes(NodeRole.WORKER).get(1).id();
+      lines.addAll(new RescaleRunner(cluster, killedWorker).runRescale());
+      endNanos = System.nanoTime() + SETTLING_TIME.toNanos();
     }
     MemoryReport memory = new MemoryReport(cluster);
     memory.sampleUntil(endNanos);
@@ -235,7 +242,11 @@ final class StateBenchmark {
     List<String> expectedIds =
         new ArrayList<>(MoveRunner.listMovedTasks(cluster.openClient().getJob(AccountJob.NAME)));
     lostTasks.forEach(task -> expectedIds.add(task.id()));
-    return new TaskSnapshot(AccountJob.listTasks(cluster.openClient()))
+    List<String> initialIds = initialTasks.stream().map(TaskInfo::id).toList();
+    return new TaskSnapshot(
+            AccountJob.listTasks(cluster.openClient()).stream()
+                .filter(task -> initialIds.contains(task.id()))
+                .toList())
         .listRestartedTasks(new TaskSnapshot(initialTasks)).stream()
             .filter(id -> !expectedIds.contains(id))
             .count();
