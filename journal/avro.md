@@ -64,3 +64,6 @@ All runs were exact, also after the registry was stopped and a worker killed. Th
 | 4 | 5.4 s, 15.3 s | 5.0 s, 13.6 s |
 
 Apache Avro's `GenericDatumReader` with a reused record took 140 ns for such an event once it was warm, before any conversion. So speed alone would not have excluded it.
+
+The first version slowed `braid run` on JSON by about a tenth: it looked at the file's first bytes through a `PushbackInputStream`, which hid the file's channel and added a copy. With that fixed, six alternating pairs
+on 10 million events took 2.10 to 2.63 s before Avro, and 2.08 to 2.72 s with Avro and deduplication. The main job was not compared on a cluster.

@@ -9,7 +9,6 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -47,13 +46,15 @@ final class AvroFileReader implements RunInput {
   private long blockCount;
   private long readByteCount;
 
-  /** {@code onProgress} gets the number of bytes in the blocks that have been read so far. */
+  /**
+   * {@code file} is after its magic bytes. {@code onProgress} gets the number of bytes in the
+   * blocks that have been read so far.
+   */
   AvroFileReader(InputStream file, LongConsumer onProgress) throws IOException {
     this.input = new BufferedInputStream(file);
     this.decoder = DecoderFactory.get().directBinaryDecoder(input, null);
     this.onProgress = onProgress;
     try {
-      decoder.skipFixed(MAGIC_LENGTH);
       Map<String, String> metadata = new HashMap<>();
       for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
         for (; count > 0; count--) {
@@ -69,11 +70,8 @@ final class AvroFileReader implements RunInput {
     }
   }
 
-  /** Leaves the position of {@code input} unchanged. */
-  static boolean startsWithMagic(PushbackInputStream input) throws IOException {
-    byte[] start = input.readNBytes(MAGIC_LENGTH);
-    input.unread(start);
-    return Arrays.equals(start, MAGIC);
+  static boolean isMagic(byte[] firstBytes) {
+    return Arrays.equals(firstBytes, MAGIC);
   }
 
   @Override

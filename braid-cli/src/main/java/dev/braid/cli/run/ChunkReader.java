@@ -35,6 +35,7 @@ final class ChunkReader implements RunInput {
     }
   }
 
+  private final ByteBuffer firstBytes;
   private final ReadableByteChannel input;
   private final LongConsumer onProgress;
 
@@ -51,6 +52,15 @@ final class ChunkReader implements RunInput {
 
   /** {@code onProgress} gets the number of bytes that have been read so far. */
   ChunkReader(InputStream input, LongConsumer onProgress) {
+    this(new byte[0], input, onProgress);
+  }
+
+  /**
+   * {@code firstBytes} were already read from {@code input}. A stream that pushed them back would
+   * hide the file's channel, and so cost another copy of all input.
+   */
+  ChunkReader(byte[] firstBytes, InputStream input, LongConsumer onProgress) {
+    this.firstBytes = ByteBuffer.wrap(firstBytes);
     this.input = Channels.newChannel(input);
     this.onProgress = onProgress;
   }
@@ -120,7 +130,7 @@ final class ChunkReader implements RunInput {
   }
 
   private boolean readBlock(ByteBuffer block) throws IOException {
-    block.clear();
+    block.clear().put(firstBytes);
     while (!isFinished && block.hasRemaining()) {
       isFinished = input.read(block) < 0;
     }

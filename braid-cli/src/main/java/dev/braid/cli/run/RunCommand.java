@@ -8,9 +8,10 @@ import dev.braid.connectors.function.FunctionDirectory;
 import dev.braid.core.plan.JobPlan;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
-import java.io.PushbackInputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -56,7 +57,7 @@ public final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     JobPlan plan = jobFile.compileLocalJob(new FunctionDirectory(functionDirectory));
-    try (PushbackInputStream input = openInput()) {
+    try (InputStream input = openInput()) {
       runJob(plan, input, output);
     }
     if (output.checkError()) {
@@ -65,18 +66,16 @@ public final class RunCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private PushbackInputStream openInput() {
+  private InputStream openInput() {
     try {
-      return new PushbackInputStream(
-          inputPath.equals("-") ? System.in : new FileInputStream(inputPath),
-          AvroFileReader.MAGIC_LENGTH);
+      return inputPath.equals("-") ? System.in : new FileInputStream(inputPath);
     } catch (IOException exception) {
       throw createReadFailure(exception);
     }
   }
 
   /** The file decides the format, so a job that reads Avro can be tried on a few lines of JSON. */
-  private void runJob(JobPlan plan, PushbackInputStream input, PrintWriter output)
+  private void runJob(JobPlan plan, InputStream input, PrintWriter output)
       throws IOException, InterruptedException {
     RunInput chunks = openChunks(input);
     boolean isAvro = chunks instanceof AvroFileReader;
@@ -108,11 +107,14 @@ public final class RunCommand implements Callable<Integer> {
     }
   }
 
-  private RunInput openChunks(PushbackInputStream input) {
+  private RunInput openChunks(InputStream input) {
     try {
-      return AvroFileReader.startsWithMagic(input)
+      // FileInputStream.readNBytes(int) seeks, which a pipe does not permit.
+      byte[] buffer = new byte[AvroFileReader.MAGIC_LENGTH];
+      byte[] firstBytes = Arrays.copyOf(buffer, input.readNBytes(buffer, 0, buffer.length));
+      return AvroFileReader.isMagic(firstBytes)
           ? new AvroFileReader(input, createProgressListener())
-          : new ChunkReader(input, createProgressListener());
+          : new ChunkReader(firstBytes, input, createProgressListener());
     } catch (IOException exception) {
       throw createReadFailure(exception);
     }
