@@ -19,7 +19,7 @@ bin/braid-benchmark throughput --events 20000000 --directory /dev/shm
 | Thousands of events for each CPU-second, warm | 332, 666, 502 | 476, 470, 461 |
 | The same, cold | 239, 296, 228 | 263, 263, 226 |
 
-All runs were exact. **Live input takes 52% more CPU time, and the cause is not known.** The warm-up was short, so compilation and the first backups may be part of it. The compression of result topics
+All runs were exact. **Live input seemed to take 52% more CPU time, which [later runs](live-input-cost.md#the-reported-regression) did not reproduce.** The warm-up was short, so compilation and the first backups may be part of it. The compression of result topics
 and the input positions are other candidates. None was measured alone. The backlog's figures are too noisy to show a change.
 
 ## 2,000 stub workers

@@ -14,7 +14,7 @@ These are three alternating runs on an idle machine, with the window extended to
 | Of those, the thread that encodes Kafka batches | 0.04, in one run | 0.09 to 0.10 |
 | A kill's worst row in the topic, ms | 343, 373, 370 | 411, 386, 377 |
 
-The only lasting difference is LZ4, at 0.06 cores. The first backups take about one CPU-second in all. The input positions do not show in a profile. After 80 s of warm-up on two workers, the commits took
+The only lasting difference is LZ4, at 0.06 cores. The store threads take about one CPU-second more in all, probably for the first backups. The input positions do not show in the profile. After 80 s of warm-up on two workers, the commits took
 1.61 and 1.62 cores. A kill's worst row was 16 ms later in the median, not 80. Its cause was not found.
 
 ## The profile
@@ -36,7 +36,7 @@ A quarter of all samples were in profiled C1 code, and 15% in the kernel. I had 
 
 ## Compiler options
 
-Three clusters ran side by side at 500,000 events/s, each with its broker and driver on 10 cores. **The host took up to a fifth of the CPU time**, so only large differences count.
+Three clusters ran side by side at 500,000 events/s, each with its broker and driver on 10 cores. **The host withheld up to a fifth of the CPU time**, so only large differences count.
 Each cell has two runs. A run in which the load fell behind is left out. All but the first row fetch every 50 ms.
 
 | Options | C2, cores in the first 30 s | All cores from 30 to 45 s | From 45 to 60 s |
@@ -72,6 +72,20 @@ None was timed alone. The shares are those of the profile above, or of one from 
 | A row's JSON copies its column names by words | 2% of a source worker † |
 | The hot-key rate and the minimum of `complete_through` use no streams | 1.4% of a source worker, and 3% of an owner † |
 | A source with over 2,048 receivers looks for pinned hot sets less often | 3% of a source worker with 5,000 tasks †, in proportion to the tasks |
+
+## All changes together
+
+[Performance](../docs/performance.md#cpu-time-at-500000-eventss) has three alternating runs against d7ffb5e9: 2.95, 2.10 and 2.97 cores against 3.07, 3.34 and 4.13. The host withheld 0.2 to 14% of the CPU time, and not equally,
+so the gain lies between the medians' 12% and about 30%. Only the undisturbed run met the freshness goals. Peak load, a paused worker and JDK 25 were not measured.
+
+`throughput --engines braid,flink-heap --events 20000000 --warm-runs 2 --seed 7` ran beside it. These are thousands of events per CPU-second in the third job. A timeout ended four runs before their last check.
+
+| | d7ffb5e9 | 966e426f |
+| --- | --- | --- |
+| Braid | 375, 569, 538 | 417, 575, 412 |
+| `flink-heap` in the same run | Not reached, 427, not reached | Not reached, 614, 552 |
+
+That shows no change on a backlog, where Braid is about level with Flink. Neither the goal of half the cores nor that of twice Flink is met.
 
 ## Not done
 

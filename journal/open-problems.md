@@ -230,7 +230,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 - An idle worker takes about 0.04 cores, where the goal is 0.02. Its heartbeats, probes and notices each wake it, and [no compiler setting](thin-worker.md#compilation-no-default-changed) is a safe default.
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
-- **A small cluster takes [52% more CPU time](cost-since-release-0-4-1.md) for live input than release 0.4.1,** and a kill's worst row is 80 ms later. The cause is not known, and the figures in `docs/performance.md` precede it.
+- Live input takes [12 to 30% less CPU time](live-input-cost.md#all-changes-together) than in release 0.4.1, where the goal is half, and a backlog is level with Flink, where the goal is twice. The freshness figures in `docs/performance.md` mostly precede the fetch interval of 40 ms.
 - A coordinator's failover was measured [among 2,000 stubs](coordinator-shards.md#figures) without input, so its effect on events is not. After a pause, all workers reconnect, and a network thread reaches 59% for a second.
 - With 2,000 workers a coordinator's machine carries [20,000 small packets a second](coordinator-shards.md#packets), about 40% of the rate at which a tunnel delayed them by 350 ms.
 - The first [slow write](slow-state-writes.md) of `cluster/state` can still have six attempts. A recovery waits for a pending write of checkpoint records, and then for its own.
