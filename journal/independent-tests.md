@@ -10,7 +10,7 @@ All processes shared four cores, so nothing here measures P3.
 | `known/broker-restored-from-copy` | The broker's whole directory returned to an older copy. Rows counted 2,200 of 3,200 acknowledged events, and the job was `running`, although its backups covered the lost records. | Every check compares an offset and a leader epoch. The restored controller issued epoch 2 at offset 500 a second time. [Fixed](reused-leader-epochs.md). |
 | `known/view-without-sink-goes-back` | All 20 keys of a view without a sink fell from version 100 to about 52, before the sink of another view reported the loss. | `LostInputBarrier` waited only for the owner's own sinks. [Fixed](input-truncation.md#evidence-in-another-owners-topic). |
 | `known/distributed-view-false-loss` | After a restart of the broker and the workers without any loss, the sink of a view with `DISTRIBUTED BY` reported lost input, and the job stopped for good. Both random runs that killed a broker beside such a sink met it. | `VersionCheck` looked up record keys without the header that such a view's keys have, so every row seemed absent. No test had combined the two features. The fix restores the header, and `InputTruncationIT` tests it. |
-| `known/view-added-after-start-from-state` | A job that had started with `--from` or `--import` became `failed` when an update added a view, or when its input gained a partition. | `LoadedTask` demanded a checkpoint of every task of such a job, also of those that did not exist at its start. |
+| `known/view-added-after-start-from-state` | A job that had started with `--from` or `--import` became `failed` when an update added a view, or when its input gained a partition. | `LoadedTask` demanded a checkpoint of every task of such a job, also of those that did not exist at its start. Both cases are fixed. |
 
 Three of these needed two features that each had tests of its own. Random faults on a job with a single view found nothing.
 
@@ -33,7 +33,7 @@ versions, order, omitted keys, `complete_through` and `ranked_through`. In the e
 | Rankings and prefixes | All fault runs, and 32 orders on sums beyond 64 bits, decimals, times and NULLs through resumptions and kills | Exact |
 | Coordinators, drains and stops | Kills and pauses of three coordinators with several threads, drains with a second fault, and stops and resumptions with 28 and 300 tasks | Exact. No stop that reported success left a published row out of the topic, where that was checked. |
 | Appends without transactions | A sink's worker was cut off from Kafka and paused, and its requests arrived after its successor had written. Responses were dropped, brokers killed and paused, and result partitions cut. | Exact, without a repeated version. In the one run that logged them, the broker refused late appends with `InvalidProducerEpochException`. |
-| Rescaling | 7 rescales with kills of nodes and of the broker, and copies afterwards | Exact |
+| Rescaling | 8 rescales with kills of nodes and of the broker, one of a job with imported rows and a retention, and copies afterwards | Exact |
 | Avro | Records from fastavro in up to 7 mixed schemas, 34 values in 4 column types, and a stub registry that failed or returned other schemas | Exact |
 | Deduplication | 155,600 records with 93,241 composite ids, through 8 faults | Each id once. With a retention of 5 s, no two written copies were closer than that. After a cut of the topic, the job stopped with the cause, or was exact if its checkpoints preceded the cut. |
 | Upgrades from 96a3ac46 | After a stop, after a crash and node by node, and a start from a copy of that commit | Exact |
