@@ -241,6 +241,16 @@ It fails with the same trace on 6a166428 and 52108a1e, by the known issue that [
 During a drain, the event loop of two sources pauses at 2.95 s for 5.3 s. An owner stops for its handover at 3.10 s, and its successor is still `CATCHING_UP` at 5.9 s,
 when a read of its key has been `unavailable` for 2.5 s.
 
+## 5,200 seeds after appends and rescaling
+
+On commits from 52108a1e to 91552c67, 3 of them failed, each by a delay. The ranges were 1,100 seeds each of the ordinary, append and rescale kinds, 700 with Avro,
+and 400 each with rescales under damage, overlapping faults and failover bounds. The causes below are inferred from the faults and task states.
+
+| Seeds | Delay and bound | Cause |
+| --- | --- | --- |
+| 1005000123, 1005000170 | 7.04 s against 7 s, and 5.01 s against 5 s | A cut [flaps with outages below 700 ms](bugs/impaired-workers-keep-tasks.md). |
+| 1005000388 | 2.81 s against 2.12 s | The sink of a revoked worker is placed on a starved worker, which [keeps it](bugs/impaired-workers-keep-tasks.md). |
+
 ## Cost
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
