@@ -2,6 +2,7 @@ package dev.braid.benchmarks.scale;
 
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
+import dev.braid.cli.load.EventEncoder;
 import dev.braid.cli.load.KafkaEventWriter;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +64,6 @@ final class InputOptions {
   }
 
   KafkaEventWriter openProbeWriter() {
-    return KafkaEventWriter.openWriters(kafka, topic, KafkaEventWriter.Partitioning.ROUND_ROBIN, 1)
-        .get(0);
+    return KafkaEventWriter.openLowRateWriter(kafka, topic, EventEncoder.DEFAULT);
   }
 }

@@ -72,8 +72,7 @@ final class ProduceCommand implements Callable<Integer> {
 
   private String writeSeededUpdates(SeededUpdates updates) throws InterruptedException {
     KafkaEventWriter writer =
-        new KafkaEventWriter(
-            input.kafka, input.topic, Partitioning.ROUND_ROBIN, updates::encodeEvent);
+        KafkaEventWriter.openLowRateWriter(input.kafka, input.topic, updates::encodeEvent);
     load.sleepUntil(Duration.ZERO);
     LoadRunner runner =
         LoadRunner.startLoad(

@@ -33,6 +33,7 @@ public final class KafkaEventWriter implements EventWriter {
   }
 
   private static final int BATCH_BYTES = 256 << 10;
+  private static final int LOW_RATE_BATCH_BYTES = 4 << 10;
   private static final int LINGER_MILLIS = 5;
   private static final int SYSTEM_BUFFER_SIZE = -1;
   private static final int MAX_BLOCK_MILLIS = 30_000;
@@ -47,10 +48,21 @@ public final class KafkaEventWriter implements EventWriter {
 
   public KafkaEventWriter(
       String bootstrapServers, String topic, Partitioning partitioning, EventEncoder encoder) {
+    this(bootstrapServers, topic, partitioning, encoder, BATCH_BYTES);
+  }
+
+  private KafkaEventWriter(
+      String bootstrapServers,
+      String topic,
+      Partitioning partitioning,
+      EventEncoder encoder,
+      int batchBytes) {
     this.encoder = encoder;
     this.topic = topic;
     this.partitioning = partitioning;
-    producer = createProducer(bootstrapServers, partitioning == Partitioning.COMPRESSED_RANGES);
+    producer =
+        createProducer(
+            bootstrapServers, partitioning == Partitioning.COMPRESSED_RANGES, batchBytes);
     try {
       partitionCount = producer.partitionsFor(topic).size();
     } catch (KafkaException exception) {
@@ -60,6 +72,16 @@ public final class KafkaEventWriter implements EventWriter {
               .formatted(topic, bootstrapServers, exception.getMessage()),
           exception);
     }
+  }
+
+  /**
+   * Opens a round-robin writer for a few events a second in each of many partitions. Each open
+   * batch reserves its full size, so with large ones a slow broker would block all partitions.
+   */
+  public static KafkaEventWriter openLowRateWriter(
+      String bootstrapServers, String topic, EventEncoder encoder) {
+    return new KafkaEventWriter(
+        bootstrapServers, topic, Partitioning.ROUND_ROBIN, encoder, LOW_RATE_BATCH_BYTES);
   }
 
   /** Returns one writer for every four cores, from 1 to 4. Each keeps up to two cores busy. */
@@ -140,7 +162,7 @@ public final class KafkaEventWriter implements EventWriter {
   }
 
   private static KafkaProducer<byte[], byte[]> createProducer(
-      String bootstrapServers, boolean isCompressed) {
+      String bootstrapServers, boolean isCompressed, int batchBytes) {
     Map<String, Object> configuration =
         Map.of(
             ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
@@ -154,7 +176,7 @@ public final class KafkaEventWriter implements EventWriter {
             ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
             true,
             ProducerConfig.BATCH_SIZE_CONFIG,
-            BATCH_BYTES,
+            batchBytes,
             ProducerConfig.LINGER_MS_CONFIG,
             LINGER_MILLIS,
             ProducerConfig.MAX_BLOCK_MS_CONFIG,
