@@ -182,3 +182,7 @@ in milliseconds, over HTTP / in the topic. The sections above have each fault, a
 
 The promises were checked on a second, small job on the same workers. No healthy worker was revoked. On 64 workers the
 [eight result partitions of a view](../docs/sizing.md) were the likely limit of the topic, which was 1.5 to 2 s late even at 3M events/s.
+
+![Recovery time and packets against the number of workers](scale.png)
+
+The points for 338 workers are the median and range of one run's faults.

@@ -128,7 +128,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 - A tight `request_percentage` quota [stalls a job](bugs/request-quota-stops-input.md).
 - `complete_through` [can be earlier after a recovery](bugs/complete-through-falls-after-restart.md) during an open input transaction.
-- [New events can hide a loss of input](input-truncation.md#what-the-version-check-leaves). The version check has no model in `specs/`, has not run on Kafka, and starts again after each failure of its sink.
+- [New events can hide a loss of input](input-truncation.md#what-the-positions-leave). The version check has no model in `specs/`, has not run on Kafka, and starts again after each failure of its sink.
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-those-fixes-left).
@@ -239,19 +239,19 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
-- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3 ([many machines](many-machines.md)).
+- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3, also [that with 2,001](two-thousand-workers.md#what-remains).
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - After a recovery, a horizon [waits for a backup](simulation.md#seed-7192) that the restore budget limits, at the same priority as periodic backups. Simulation seed 7192, with 20 KiB/s, therefore converges after 80 s, and fails the limit of 60 s.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
 - A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover.
 - Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). A partition with over about 60,000 events/s sends more than four batches a second to every worker.
 - A sink's first write after each initialization is a transaction, and two [combinations of faults](idempotent-appends.md#two-holes-in-the-first-version) can let a late append pass its fence. No test runs appends with Kafka's ACLs, or with Kafka 4.0.
-- The check of `scale-run` has run with 272 workers, and its memory at 2,000 is only computed. It leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
+- The check of `scale-run` leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
 - The [store budget](store-budget.md#what-remains) does not limit the requests of a resumed job's downloads.
 - In a topic with under 32 partitions a commit takes four [replication rounds](idempotent-appends.md), and `client.rack` is [not supported](follower-fetches.md).
-- `scale-run` does not time the updates of seeded keys. Its MinIO cluster has no parity, and its rate of requests on separate machines is unknown.
+- `scale-run` does not time the updates of seeded keys. Its figure for the hot key is useless once Kafka's acknowledgements take over a second. Its last check of seeded rows reads another row after each miss, so only the verifier proves all updates.
 
 ## Security
 

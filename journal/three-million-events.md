@@ -61,6 +61,6 @@ It ran on b5bef20d, and cost 41 core-hours. **The store was no limit any more.**
 A lost machine's 490 tasks were placed 1.2 s after its last heartbeat, and a killed source worker's after 0.2 s. The worst events on their paths took 2.2 to 2.6 s. One healthy worker was revoked during the job's start.
 
 P2 and P5 passed in the driver. The verifier did not finish, because one producer finds only 3,000 seeded keys a second, and I had asked it for 20,000.
-**P3 failed, with up to 8.2 s.** 682 of its 721 probes above 2 s went to owners on one machine, whose host stole 60 to 69% of its time while it needed 36%. P4 failed for one planned move.
+**P3 failed, with up to 8.2 s.** 686 of its 720 probes above 2 s went to owners on one machine, whose host stole 60 to 69% of its time while it needed 36%. P4 failed for one planned move.
 
 So a machine must need under a third of its cores to be safe on these hosts. The large run gets 13 workers for 8 cores in place of 16, and source workers get 8 cores.

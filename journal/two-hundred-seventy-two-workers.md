@@ -10,7 +10,7 @@ and its stub workers apply no delta. The cluster keeps the earlier shape, so tha
 
 ## The setup
 
-The shape is the first in [the manual](../docs/scale-runs.md#two-large-runs), with TLS, on JDK 25 with its class cache, and with the black-box recorder on the verifier's machine. The machines are virtual.
+There were 120 machines with one core and two workers, 32 source workers with two cores, and six brokers and three coordinators with four. The runs had TLS, JDK 25 with its class cache, and the black-box recorder on the verifier's machine. The machines are virtual.
 Their traffic goes through tunnels that use their own cores, and their processors differ by up to a factor of 2. Each figure is from a single run.
 
 The load was 230,000 events/s for 150 s. An owners' machine was killed at 35 s, another frozen at 60 s, and a source worker killed at 85 s. Each was replaced after 15 s. The hot key's owner was held from 110 s for 20 s.
