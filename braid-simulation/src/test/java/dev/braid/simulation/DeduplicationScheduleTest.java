@@ -3,8 +3,10 @@ package dev.braid.simulation;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.core.connector.RecordSizeLimit;
+import dev.braid.core.coordinator.DerivedSubmission;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -12,6 +14,7 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.kafka.ResultLogs;
+import dev.braid.state.store.StoreSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -141,6 +144,36 @@ class DeduplicationScheduleTest {
     ids.produceCopy("id-7", 0);
     assertConverges(300);
     assertThat(job.countPath("id written again after its retention")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4 << 10, 16 << 10, 64 << 10})
+  void stateOfABacklogBeyondMemoryIsFreedWithoutFurtherInput(int memoryBytes) {
+    startJob(
+        options -> {
+          options.spillRowCount = 4;
+          options.store = new StoreSettings(memoryBytes, 2048, 128, 100 * MILLISECOND);
+        });
+    job.faults.restartTask(sink, 5 * SECOND);
+    for (int index = 0; index < 3000; index++) {
+      ids.produceCopy("id-" + index % 1500, index % 2);
+      job.simulation.runFor(MILLISECOND);
+    }
+    assertConverges(1500);
+
+    job.simulation.runFor(30 * SECOND);
+    assertThat(job.getMetric(owner, TaskMetric.STATE_BYTES)).isZero();
+  }
+
+  @Test
+  void stateIsNeitherDividedNorInherited() {
+    startJob(options -> {});
+
+    assertThatThrownBy(() -> new RescaleScript(job).beginRescale(4))
+        .hasMessageContaining("has DISTINCT ON");
+    assertThatThrownBy(
+            () -> DerivedSubmission.matchPlan(job.simulation.getTopology(), ids.getPlan()))
+        .hasMessageContaining("fits only its own result topics");
   }
 
   @ParameterizedTest
