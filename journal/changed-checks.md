@@ -465,3 +465,8 @@ so it expects that after 3.75 s, and then for as long as before.
 ## Heartbeats 300 ms apart
 
 `ControlBudgetTest` expects the [new budget](coordinator-shards.md#packets): four heartbeats in 1,200 ms, and each time 50 ms later, in ranges as wide as before.
+
+## Clocks that are behind
+
+`DeduplicationChecker` tolerated twice the most that a clock had been ahead, and nothing for one that was behind. It now tolerates the range of the clocks' errors, which is the documented limit.
+That is stricter for fast clocks and weaker for slow ones, so a scripted test checks a [backward step](bugs/id-expires-before-its-copy-is-compared.md) on one worker.

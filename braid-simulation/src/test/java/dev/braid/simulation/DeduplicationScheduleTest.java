@@ -96,6 +96,38 @@ class DeduplicationScheduleTest {
     assertConverges(1);
   }
 
+  /** The checker tolerates the clock's error, so the test counts the records itself. */
+  @Test
+  void idIsRetainedAfterABackwardStepOfTheOwnersClock() {
+    startJob(options -> options.store = new StoreSettings(4096, 2048, 128, 100 * MILLISECOND));
+    for (int index = 0; index < 60; index++) {
+      ids.produceCopy("id-" + index, index % 2);
+      job.simulation.runFor(100 * MILLISECOND);
+    }
+    job.simulation
+        .getCluster()
+        .getProcess(job.getMachine(owner))
+        .getClock()
+        .shiftWallClock(-60_000);
+
+    // Each id has a copy 1,500 ms later, and their number causes compactions.
+    for (int index = 0; index < 1000; index++) {
+      ids.produceCopy("later-" + index, 0);
+      ids.produceCopy("later-" + Math.max(0, index - 150), 1);
+      job.simulation.runFor(10 * MILLISECOND);
+    }
+
+    assertConverges(1060);
+    assertThat(job.countPath("id written again after its retention")).isZero();
+  }
+
+  /** In these seeds, an owner restores a scan of spilled rows, and then spills further copies. */
+  @ParameterizedTest
+  @ValueSource(longs = {700_000_356, 700_012_788})
+  void endOfARestoredScanConfirmsNoLaterCopy(long seed) {
+    assertThat(SeedRun.runSeed(seed).violation()).isNull();
+  }
+
   @Test
   void recordThatIsTooLargeIsWrittenOnceTheLimitIsRaised() {
     startJob(options -> {});

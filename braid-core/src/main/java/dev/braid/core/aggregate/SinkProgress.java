@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
 import dev.braid.core.job.DeliveryProblem;
@@ -46,8 +47,7 @@ final class SinkProgress {
       if (!hasUnconfirmedRows(edge)) {
         ages[edge].recordEmpty(nowNanos);
       } else if (ages[edge].isSampleDue(nowNanos)) {
-        ages[edge].addSample(
-            nowNanos, rows.getConfirmedOffsets(edge), rows.computeScanOffsets(edge));
+        ages[edge].addSample(nowNanos, getReachedOffsets(edge), rows.computeScanOffsets(edge));
       }
     }
   }
@@ -100,6 +100,15 @@ final class SinkProgress {
         waitNanos,
         "Task %s has not confirmed this task's rows for topic '%s'"
             .formatted(context.getTopology().getTaskName(sender.getReceiver(edge)), plan.topic()));
+  }
+
+  /**
+   * Until the sink's first status, a restored edge has its scan offsets as confirmed offsets. Its
+   * restored scan raises those of all spilled rows, but not beyond the confirmed position.
+   */
+  private long[] getReachedOffsets(int edge) {
+    ResultPosition position = rows.getConfirmedPosition(edge);
+    return position.isNone() ? rows.getConfirmedOffsets(edge) : position.offsets();
   }
 
   private boolean hasUnconfirmedRows(int edge) {

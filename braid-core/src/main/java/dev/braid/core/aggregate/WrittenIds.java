@@ -108,15 +108,16 @@ final class WrittenIds {
 
   /** Marks the ids of the edge's frame as written, except for {@code rejectedRows}. */
   void recordConfirmation(int edge, List<RejectedRow> rejectedRows) {
-    long wallMillis = clock.getWallMillis();
-    confirmation[writtenWord + 1] = wallMillis;
+    // After a backward step of the clock, its time could already be below the horizon.
+    long writtenMillis = Math.max(clock.getWallMillis(), horizonMillis + retentionMillis);
+    confirmation[writtenWord + 1] = writtenMillis;
     for (int index = 0; index < sentRows[edge].size(); index++) {
       key.clear();
       table.copyKey(sentRows[edge].getInt(index), key);
       if (!isRejected(rejectedRows)) {
         int row = table.mergeRow(key.getArray(), 0, key.size(), confirmation);
         table.mergeBlobs(row, confirmationBlobs);
-        lastWrittenMillis = Math.max(lastWrittenMillis, wallMillis);
+        lastWrittenMillis = Math.max(lastWrittenMillis, writtenMillis);
         missingCheckpointCount = RETAINED_CHECKPOINT_COUNT;
       }
     }

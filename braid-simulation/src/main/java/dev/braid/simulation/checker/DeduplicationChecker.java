@@ -17,15 +17,15 @@ public final class DeduplicationChecker {
   private record Copy(String id, long acknowledgedMillis) {}
 
   private final long retentionMillis;
-  private final LongSupplier maxWallErrorMillis;
+  private final LongSupplier wallErrorRangeMillis;
   private final Map<String, Copy> copiesByValue = new HashMap<>();
   private final Map<String, Copy> lastWrittenById = new HashMap<>();
   private final Set<String> writtenValues = new HashSet<>();
   private final TreeSet<String> missingIds = new TreeSet<>();
 
-  public DeduplicationChecker(long retentionMillis, LongSupplier maxWallErrorMillis) {
+  public DeduplicationChecker(long retentionMillis, LongSupplier wallErrorRangeMillis) {
     this.retentionMillis = retentionMillis;
-    this.maxWallErrorMillis = maxWallErrorMillis;
+    this.wallErrorRangeMillis = wallErrorRangeMillis;
   }
 
   /** {@code value} must differ from that of all other records. */
@@ -52,7 +52,7 @@ public final class DeduplicationChecker {
     }
     long distanceMillis = copy.acknowledgedMillis - previous.acknowledgedMillis;
     // One clock stamps an id, and another one expires it.
-    if (distanceMillis < retentionMillis - 2 * maxWallErrorMillis.getAsLong() - 1) {
+    if (distanceMillis < retentionMillis - wallErrorRangeMillis.getAsLong() - 1) {
       throw createViolation(
           "the record %s was written, although it follows a written one by only %d ms"
               .formatted(value, distanceMillis));

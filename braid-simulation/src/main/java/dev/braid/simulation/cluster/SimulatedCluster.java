@@ -40,6 +40,7 @@ public final class SimulatedCluster {
   private final Set<String> contestedMachines = new HashSet<>();
 
   private long maxWallErrorMillis;
+  private long minWallErrorMillis;
   private int identityCount;
   private boolean runsLastRelease;
 
@@ -200,6 +201,11 @@ public final class SimulatedCluster {
     return maxWallErrorMillis;
   }
 
+  /** Returns the difference between the highest and the lowest error of a wall clock so far. */
+  public long updateWallErrorRangeMillis() {
+    return updateMaxWallErrorMillis() - minWallErrorMillis;
+  }
+
   /**
    * Returns the highest wall time that the clocks of a majority of the coordinators have reached.
    */
@@ -310,5 +316,6 @@ public final class SimulatedCluster {
 
   private void recordWallError(SimulatedProcess process) {
     maxWallErrorMillis = Math.max(maxWallErrorMillis, process.getClock().getMaxWallErrorMillis());
+    minWallErrorMillis = Math.min(minWallErrorMillis, process.getClock().getMinWallErrorMillis());
   }
 }

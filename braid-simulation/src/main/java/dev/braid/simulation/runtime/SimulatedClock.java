@@ -13,6 +13,7 @@ public final class SimulatedClock implements Clock {
   private long frozenUntilNanos;
   private long wallOffsetMillis;
   private long maxWallErrorMillis;
+  private long minWallErrorMillis;
 
   /** Creates a clock that advances by {@code rate} seconds in each true second. */
   SimulatedClock(Scheduler scheduler, double rate) {
@@ -46,7 +47,9 @@ public final class SimulatedClock implements Clock {
 
   public void shiftWallClock(long millis) {
     maxWallErrorMillis = getMaxWallErrorMillis();
+    minWallErrorMillis = getMinWallErrorMillis();
     wallOffsetMillis += millis;
+    minWallErrorMillis = getMinWallErrorMillis();
     maxWallErrorMillis = getMaxWallErrorMillis();
   }
 
@@ -60,6 +63,11 @@ public final class SimulatedClock implements Clock {
   /** Returns the most that the wall clock has been ahead, rounded up if it drifts. */
   public long getMaxWallErrorMillis() {
     return Math.max(maxWallErrorMillis, getWallErrorMillis() + (rate == 1 ? 0 : 2));
+  }
+
+  /** Returns the lowest {@link #getWallErrorMillis} so far, rounded down if the clock drifts. */
+  public long getMinWallErrorMillis() {
+    return Math.min(minWallErrorMillis, getWallErrorMillis() - (rate == 1 ? 0 : 2));
   }
 
   /** Returns the true time that passes until {@link #getNanos} has reached {@code nanos}. */
