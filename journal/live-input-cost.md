@@ -92,3 +92,18 @@ That shows no change on a backlog, where Braid is about level with Flink. Neithe
 - A partial task sets a timer after each message, even with nothing to send. A fix passed the simulation, but changes every seed's trace for an unmeasured gain.
 - Sharing a fetch response between its partitions would save one copy, but `ValueArrays` would then make another.
 - Encoding a changed row once, one loop that decodes and combines, and commits that are aligned with the fetches.
+
+## At peak load
+
+Three alternating runs of each commit at 2M events/s, with [this command](../docs/performance.md#at-peak-load). All were exact. The host disturbed the first run of d7ffb5e9. Times are in milliseconds.
+
+| | d7ffb5e9 | 75685d59 |
+| --- | --- | --- |
+| Cores | 6.67, 5.39, 5.27 | 5.02, 4.77, 5.02 |
+| p99 over HTTP | 120, 48, 45 | 49, 45, 49 |
+| p99 in the topic | 303, 194, 186 | 194, 196, 207 |
+| A source's restart, worst event in the topic | 775, 278, 242 | 244, 233, 383 |
+| A pause, the same | 2,398, 1,846, 1,826 | 1,754, 1,836, 1,819 |
+| A kill, the same | 1,343, 1,224, 1,009 | 1,030, 1,051, 864 |
+
+So the gain at this rate is about 7%, and freshness has not changed measurably. Both commits miss the goals for a kill and for a pause. Most of a kill's time passes between the restore and the end of the replay.
