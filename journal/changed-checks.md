@@ -471,3 +471,7 @@ so it expects that after 3.75 s, and then for as long as before.
 `DeduplicationChecker` tolerated twice the most that a clock had been ahead, and nothing for one that was behind. It now tolerates the range of the clocks' errors, which is the documented limit.
 That is stricter for fast clocks and weaker for slow ones, so a scripted test checks a [backward step](bugs/id-expires-before-its-copy-is-compared.md) on one worker.
 A second reader agreed with that bound: an id that a slow clock stamps and a fast one expires is early by the sum of their errors.
+
+## The count of expired events at a split
+
+`ExpiryChecker` lets a task's count fall when that task is split by a rescale. This change has had no second reader.

@@ -228,6 +228,9 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Scale
 
+- A rescale paused keys for 0.6 to 3.4 s in two small runs on overloaded cores, where the goal is 500 ms. It has not run with 750 MB a task, or in the black-box check.
+- A cancellation without `--force` waits for good while a source has lost its state. No test shows that yet.
+- `.ci/run` takes 45.6 minutes, where the goal is under 45. `RepairIT` and `StoredSampleIT` take over three minutes each.
 - An idle worker takes about 0.04 cores, where the goal is 0.02. Its heartbeats, probes and notices each wake it, and [no compiler setting](thin-worker.md#compilation-no-default-changed) is a safe default.
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
 - Live input takes [12 to 30% less CPU time](live-input-cost.md#all-changes-together) than in release 0.4.1, where the goal is half, and a backlog is level with Flink, where the goal is twice. The freshness figures in `docs/performance.md` mostly precede the fetch interval of 40 ms.
