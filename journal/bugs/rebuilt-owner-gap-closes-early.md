@@ -9,6 +9,6 @@ Both tasks restarted before the owner's first checkpoint, so it now skipped thos
 
 **Fix.** The owner records that its checkpoints have passed that gap too, and the sink waits for the record. The check of restored backups is unchanged.
 
-**Test.** `RebuiltOwnerGapTest`. The case has not been shown on real processes.
+**Test.** `RebuiltOwnerGapTest`, which was deleted when repairs stopped lowering rows. The case has not been shown on real processes.
 
 **Cost.** A rebuilt owner takes its first two checkpoints sooner, and the gap stays open until then.
