@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.braid</groupId>
   <artifactId>braid-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Braid</name>
   <description>A stream processor that recovers one failed task while the others keep running.</description>
@@ -18,22 +18,22 @@
   <modules>
     <module>braid-api</module>
     <module>braid-base</module>
-    <module>braid-test-support</module>
+    <module>testing/braid-test-support</module>
     <module>braid-state</module>
     <module>braid-core</module>
     <module>braid-sql</module>
     <module>braid-connectors</module>
     <module>braid-local-kafka</module>
-    <module>braid-local-minio</module>
+    <module>testing/braid-local-minio</module>
     <module>braid-server</module>
     <module>braid-cli</module>
-    <module>braid-simulation</module>
-    <module>braid-system-tests</module>
-    <module>braid-peer-common</module>
-    <module>braid-peer-flink</module>
-    <module>braid-peer-streams</module>
-    <module>braid-benchmarks</module>
-    <module>braid-blackbox</module>
+    <module>testing/braid-simulation</module>
+    <module>testing/braid-system-tests</module>
+    <module>benchmarks/braid-peer-common</module>
+    <module>benchmarks/braid-peer-flink</module>
+    <module>benchmarks/braid-peer-streams</module>
+    <module>benchmarks/braid-benchmarks</module>
+    <module>testing/braid-blackbox</module>
   </modules>
 
   <properties>
@@ -42,8 +42,9 @@
     <!-- Test classes run in parallel, in one JVM for every four cores. -->
     <forkCount>0.25C</forkCount>
     <kafka.version>4.4.0</kafka.version>
-    <!-- The version that kafka-clients depends on. -->
+    <!-- The two versions that kafka-clients depends on. -->
     <lz4.version>1.11.2</lz4.version>
+    <zstd.version>1.5.7-17</zstd.version>
     <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.20</slf4j.version>
     <!-- NullAway checks main sources only; the other Error Prone checks cover tests too. -->
@@ -198,6 +199,11 @@
         <version>${lz4.version}</version>
       </dependency>
       <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>${zstd.version}</version>
+      </dependency>
+      <dependency>
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
         <version>${kafka.version}</version>
@@ -300,6 +306,8 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <!-- The longest classes, Stored* and Repair*, must not be the last to start. -->
+            <runOrder>reversealphabetical</runOrder>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <environmentVariables>
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>braid-base</artifactId>
   <description>Byte codecs, and the clock and callback types that state machines are given.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>braid-connectors</artifactId>
   <description>Kafka input and result topics, and the object stores.</description>
@@ -17,6 +17,10 @@
     <dependency>
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>braid-local-kafka</artifactId>
   <description>Kafka brokers as child processes, for the local cluster and for tests.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>braid-server</artifactId>
   <description>Event loops, transport, HTTP and metrics.</description>

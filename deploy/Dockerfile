@@ -1,6 +1,6 @@
 # The build context is an unpacked distribution:
 #   scripts/package-distribution /tmp/braid
-#   docker build -f deploy/Dockerfile -t braid:0.5.0 /tmp/braid
+#   docker build -f deploy/Dockerfile -t braid:0.6.0 /tmp/braid
 FROM eclipse-temurin:25-jre-noble
 
 RUN useradd --uid 7400 --user-group --create-home --home-dir /var/cache/braid braid

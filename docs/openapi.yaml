@@ -32,7 +32,7 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Row" } } }
         "404": { $ref: "#/components/responses/Error", description: "The key has no events, or the job or view does not exist." }
         "409": { $ref: "#/components/responses/Error", description: The job is cancelled. }
-        "410": { $ref: "#/components/responses/Error", description: The window has expired. }
+        "410": { $ref: "#/components/responses/Error", description: The window has expired or the key was erased. }
         "503": { $ref: "#/components/responses/Unavailable" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -298,7 +298,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: updateJob
-      summary: Add views and sinks to a running job
+      summary: Change the views and sinks of a running job
       security: [{}, { adminToken: [] }]
       parameters:
         - { $ref: "#/components/parameters/instance" }
@@ -312,11 +312,12 @@ paths:
               properties:
                 sql: { type: string, description: The whole job file. }
                 parameters: { type: object, additionalProperties: { type: string } }
+                allow_drop: { type: boolean, default: false, description: Drop the views and sinks that the file lacks. }
       responses:
         "200":
-          description: The additions, if any, are stored. Poll until the job's state is `running`.
+          description: The changes, if any, are stored. Poll until the job's state is `running`, all `drops` are `dropped` and all `appended_aggregates` are `counting`.
           content: { application/json: { schema: { $ref: "#/components/schemas/Job" } } }
-        "409": { $ref: "#/components/responses/Error", description: "The change is no addition, a result topic is in use, or the job is cancelled." }
+        "409": { $ref: "#/components/responses/Error", description: "The change is not supported, a result topic is in use, or the job is cancelled." }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: cancelJob
@@ -841,7 +842,7 @@ components:
           description: Every event acknowledged before this time is included.
 
     ReadStatus:
-      enum: [ok, absent, unavailable, expired]
+      enum: [ok, absent, unavailable, expired, erased]
 
     Windows:
       oneOf:
@@ -918,6 +919,28 @@ components:
             parent_count: { type: integer }
             split_count: { type: integer }
             inherited_bytes: { type: integer }
+        appended_aggregates:
+          type: array
+          description: Where the columns begin whose aggregates were appended to a view.
+          items:
+            type: object
+            required: [view, columns, phase, start_time, start_offsets]
+            properties:
+              view: { type: string }
+              columns: { type: array, items: { type: string } }
+              phase: { type: string, enum: [preparing, switching, counting] }
+              start_time: { type: [string, "null"], format: date-time }
+              start_offsets: { type: array, items: { type: [integer, "null"] } }
+        drops:
+          type: array
+          description: Every view and sink that the job has dropped, or is dropping.
+          items:
+            type: object
+            required: [kind, name, phase]
+            properties:
+              kind: { type: string, enum: [view, sink] }
+              name: { type: string }
+              phase: { type: string, enum: [stopping, deleting, dropped] }
         task_count: { type: integer }
         running_task_count: { type: integer }
         statistics_age_ms: { type: integer, description: The age of the oldest statistics in the reply. }

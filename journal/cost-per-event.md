@@ -135,3 +135,22 @@ No method has over 5%. The goal of 1,000 ns would take half of every part.
 - One combiner lookup for the keys of all views together.
 - Finding the records on the Kafka thread, while the response is in that core's cache.
 - Checkpoints list the keys that the sink has not confirmed, which grows with the commit interval.
+
+## Runs of earlier releases
+
+Thousands of events per CPU-second with commits every second, as the median and range of three exact runs on an idle VM. The
+rows come from two VMs of different speed, so only those of one command compare.
+
+```
+bin/braid-benchmark throughput --events 40000000 --warm-runs 2 --directory /dev/shm          # A
+bin/braid-benchmark throughput --engines braid,flink-heap --directory /dev/shm               # B
+```
+
+| Command | Engine | First job on the JVMs | Second | Third |
+| --- | --- | --- | --- | --- |
+| A | Braid, `438b3d7` | 375 (364–388) | 645 (550–663) | 673 (640–691) |
+| B | Braid, `94b6e23`, with unevenly loaded workers | 428 (268–430) | 580 (489–586) | |
+| B | Flink on the heap, before its tuning | 315 (308–341) | 493 (434–500) | |
+
+The best tuned Flink has reached 650 to 670 in its third job, in a separate run. On this workload they have not run
+side by side. Braid takes about 1,400 ns for each event, 3.8 times its estimated roofline.

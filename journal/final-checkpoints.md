@@ -43,3 +43,9 @@ The first design stored nothing, since the jobs must run again when the nodes st
 ## Cost
 
 With the main job at 5,000 events/s on three workers of a busy machine, `braid cancel` took 1.8, 2.1 and 2.7 s, including the command's start.
+
+## A cancellation that waited for a restore
+
+A cancellation hung while a source had lost its state. That alone did not reproduce it in 16 schedules: a receiver must have lost its state too, and Kafka the input that a replay task would need.
+Such a receiver writes no checkpoint until every source has served its replay, so it never reported one. It has published nothing, and now reports `SAVED` at once.
+That ends only a stop with a failed task, because any other needs `COMPLETE`. The test is `LostStateCancelTest`.

@@ -1,6 +1,6 @@
 # Fetching from followers
 
-Braid reads only from leaders, and refuses `client.rack` in its Kafka settings. The setting would save the traffic between zones, but no latency. This is a review of the code, and nothing was built.
+Braid reads from a follower only [while the leader is overdue](slow-sources.md#one-fetch-in-flight), which was added after this review. It refuses `client.rack` in its Kafka settings. The setting would save the traffic between zones, but no latency. This is a review of the code, and that setting was not built.
 
 | What relies on the leader | With a follower |
 | --- | --- |

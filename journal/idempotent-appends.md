@@ -1,5 +1,7 @@
 # Appending rows without transactions
 
+Release 0.5.0 has this design. [It was removed](early-transactions.md) with its model and tests, because its last two holes cannot be closed.
+
 ## The problem
 
 At 3 million events a second on [large machines](three-million-events.md), the p99 over HTTP was 500 ms, but that in the topics 1.4 to 2 s, and 5.5 s in the burst. The brokers used a third of their cores,

@@ -130,9 +130,22 @@ The cause is wider than that script: an owner whose lost rows were read over HTT
 | Only an owner without a sink waits | Not built. It leaves `ownerWhoseSinkHasNoEvidenceServesNoLowerRow`. |
 | Every recovered owner waits for `EXCLUDED`, which already means that all owners have passed | Chosen. An owner now reports its pass at once. |
 | The same, with a fixed timeout | A long check of another owner would outlast it. So an owner reports progress to one source, which counts it in its frames, and that restarts the others' timeouts. |
-| The coordinators collect the checks of all groups | Not built. It would make reads depend on a write of the cluster state. A job with sinks in another group waits for the whole timeout. |
+| The coordinators collect the checks of all groups | Not built. It would make reads depend on a write of the cluster state.  |
 
 The price: after an election that coincides with a source's restart, one owner or sink that is down delays the reads of all recovering owners by the timeout. Owners that kept running still never wait.
+
+### Evidence in another group of views
+
+An owner of an added view first waited for the whole timeout if another group had a sink, and ignored that group's source. `SharedEvidenceScheduleTest` has three schedules in which it then served a lower row:
+the other group's check outlasts the timeout, its source finds the loss, or it skips the loss while the added view's source is down.
+
+- The sources of one partition now exchange a `SiblingReport`, only while one of them has an owner that waits, or has found a truncation. `EXCLUDED` needs every group's check, and their progress extends the timeout.
+  So the wait also ends at once when all have passed, where it took 1 s or 10 s.
+- If the cluster state holds a sibling's truncation, a source with such an owner stops, with a loss that has no offset. Stopping in every case was rejected: groups whose owners kept running can skip exactly.
+- The owner withholds its reads from the sibling's stored loss on. The first version left that to its source, and a replay task in place of a stuck source let the owner time out.
+- A skip waits for the siblings' reports, because it removes the stored loss.
+
+The shorter wait revealed a delay. An owner without rows, whose added sink's fill was still open, sent one frame and never counted its snapshot as confirmed. Its source then never reported `EXCLUDED`. `RowSender` now does count it.
 
 ## Input positions in each transaction
 

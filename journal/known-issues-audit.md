@@ -85,6 +85,17 @@ Each case breaks an [assumption](../docs/promises.md#what-they-assume) about the
 | 37 | A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
 | 39 | A copy of a job without a sink can commit the original's group offsets | A running original is now detected (`CopiedConsumerGroupIT`). Beside a stopped one, the copy finds the same store, URI and Kafka as a cluster that has moved, which must commit. |
 
+### A restored Kafka
+
+[Checksums](reused-leader-epochs.md#checksums-in-cursors-and-positions) reveal a reused leader epoch wherever a leader epoch reveals a truncation. Three cases remain. A second reader (a model) has confirmed that the first two have no fix, and has found one for the third.
+
+- **No checksum exists.** Release 0.5.0 stored one only in the source's checkpoint, and earlier ones none. The job's state is then the same in both histories, until each task has applied a frame and checkpointed.
+- **Kafka has deleted the batch.** The job's position is then at the log's start, or the source reports deleted records. The record that would differ exists nowhere.
+- **A memory snapshot resumes without an election, and only a result topic covers the lost records.** The source and the owners get the same responses as in any restart, and only a sink can tell.
+  It does, and stops, but reads and a transaction can precede that. To prevent them, every owner that recovers together with a source would have to wait for all sinks, and so for any sink or owner that is down.
+  That breaks local recovery for the loss of one machine. But the case is a trade-off, not an impossibility: a restarted source could read the last positions of each result partition itself.
+  Every recovery of a source would then wait for 250 partitions of each sink, and reads that no topic covers would stay unprotected. That was not built. `RestoredKafkaScheduleTest.noReadPrecedesTheSinksReportOfAMemorySnapshot` is the expected failure.
+
 ## No wrong answer
 
 | | Issue | Reason |

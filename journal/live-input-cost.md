@@ -75,7 +75,7 @@ None was timed alone. The shares are those of the profile above, or of one from 
 
 ## All changes together
 
-[Performance](../docs/performance.md#cpu-time-at-500000-eventss) has three alternating runs against d7ffb5e9: 2.95, 2.10 and 2.97 cores against 3.07, 3.34 and 4.13. The host withheld 0.2 to 14% of the CPU time, and not equally,
+Three [alternating runs](#the-runs-of-966e426f) against d7ffb5e9 took 2.95, 2.10 and 2.97 cores against 3.07, 3.34 and 4.13. The host withheld 0.2 to 14% of the CPU time, and not equally,
 so the gain lies between the medians' 12% and about 30%. Only the undisturbed run met the freshness goals. Peak load, a paused worker and JDK 25 were not measured.
 
 `throughput --engines braid,flink-heap --events 20000000 --warm-runs 2 --seed 7` ran beside it. These are thousands of events per CPU-second in the third job. A timeout ended four runs before their last check.
@@ -107,3 +107,43 @@ Three alternating runs of each commit at 2M events/s, with [this command](../doc
 | A kill, the same | 1,343, 1,224, 1,009 | 1,030, 1,051, 864 |
 
 So the gain at this rate is about 7%, and freshness has not changed measurably. Both commits miss the goals for a kill and for a pause. Most of a kill's time passes between the restore and the end of the replay.
+
+## The runs of 966e426f
+
+These are three alternating runs of each commit, beside a throughput benchmark on other cores. **The VM's host was busy,** and withheld up to 14% of the CPU time. That raises every figure,
+so the table lists each run. The cores include the probes' own reads.
+
+```
+bin/braid-benchmark freshness --warm-up 60s --steady 15s --window 3s --faults kill-worker --seed 7 --directory /dev/shm
+```
+
+| Commit | Withheld CPU time | Cores | p99, HTTP / topic | A kill's worst event, HTTP / topic |
+| --- | --- | --- | --- | --- |
+| `966e426f` | 0.2% | 2.10 | 56 / 170 | 256 / 378 |
+| | 9% | 2.97 | 80 / **244** | **499 / 658** |
+| | 12% | 2.95 | **104 / 355** | 396 / **651** |
+| `d7ffb5e9` | 4% | 3.34 | 42 / 159 | 225 / 385 |
+| | 5% | 3.07 | 57 / 168 | 296 / 476 |
+| | 14% | 4.13 | **101 / 302** | **584 / 810** |
+
+The goal of half of `d7ffb5e9`'s cores is missed. The medians differ by 12%, and the most disturbed runs by 29%.
+
+With a fetch every 20 ms, `438b3d7` had a steady p99 of 34 (34–37) ms over HTTP and 139 (139–140) in the topic, and worst events of 58 (53–60) and 162 (156–167). After a warm-up of 14 s, `5c04bac` used 3.45 (3.33–3.73) cores.
+
+[Columnar evaluation](columnar-evaluation.md) has the later changes.
+
+## Beside the first release
+
+Three runs of b155a23f, each at the same time as one of `v0.1.0`, on 12 cores each, with `freshness --warm-up 55s --steady 10s --faults none` and the seeds 81 to 83. Meanwhile the other 8 cores ran
+`throughput --events 10000000` of one version and then the other, unpinned and on new JVMs, because `v0.1.0` has no warm jobs. So the machine was full, and its cores waited for the host for 0 to 2.4% of a run.
+
+| | `v0.1.0` | b155a23f |
+| --- | --- | --- |
+| Cores | 3.28 †, 2.60, 3.11 | 2.46, 2.28, 2.70 |
+| p99 over HTTP, ms | 61 †, 39, 46 | 62, 57, 64 |
+| p99 in the topic, ms | 174 †, 135, 152 | **206**, 169, 185 |
+| Thousands of events per CPU-second, cold | Failed ‡, 157, 139 | 108, 182, 140 |
+
+† Its load fell 11.7 s behind at some time, so this run is doubtful. ‡ It ended with an exception whose message was not kept. A timeout of 52 s may have caused it.
+
+All completed runs were exact. Live input takes 12 and 13% less in the two sound pairs, and 25% less in the doubtful one. Such a short cold job is mostly compilation, and shows no clear change.

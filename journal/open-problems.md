@@ -106,7 +106,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## SQL
 
-- Dropping a view or sink and appending an aggregate have only [plans](feature-plans.md). Imports, copies and rankings are in neither the random seeds nor the black-box check.
+- [Drops](dropped-views-and-sinks.md) and [appended aggregates](appended-aggregates.md) are not in the black-box check, and have not run with thousands of tasks. A dropped name cannot be used again, and an appended aggregate cannot include the input that Kafka still has.
+- Imports, copies and rankings are in neither the random seeds nor the black-box check.
 - A job with `DISTINCT ON` cannot be rescaled, take over its topic or continue after the topic has lost records. It costs about 30 us of CPU for each record, most of it in the store. The ids of a backlog stay in the store until later input compacts their runs.
 - An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
 - The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
@@ -157,7 +158,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## State store
 
-- [State beyond memory](state-beyond-memory.md) costs 27 µs an event, where the target is 6.4, and its sinks commit more often than asked.
+- [State beyond memory](state-beyond-memory.md) costs 12 to 17 µs an event, where the target is about 5, and its sinks commit more often than asked.
+- With 80,000 cold keys in flight on one worker, [some stay unavailable](state-beyond-memory.md#cold-reads-collapse-under-many-clients) for over 10 s.
 - With 500 clients for each worker, batch reads keep only [54 to 78%](bugs/read-storm-collapses-throughput.md) of their rate.
 - On a very slow store, a restore [repeats its downloads](bugs/slow-store-downloads.md).
 - Under overload in an outage, a store's spills can outpace its compactions. Each open scan page reads a block or two of every run, so it
@@ -228,12 +230,13 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Scale
 
-- A rescale paused keys for 0.6 to 3.4 s in two small runs on overloaded cores, where the goal is 500 ms. It has not run with 750 MB a task, or in the black-box check.
-- A cancellation without `--force` waits for good while a source has lost its state. No test shows that yet.
-- `.ci/run` takes 45.6 minutes, where the goal is under 45. `RepairIT` and `StoredSampleIT` take over three minutes each.
+- A [rescale](rescaling.md#where-the-pause-goes) of 750 MB a task delayed the topic by up to 624 ms on free cores, where the goal is 500, and keys by seconds on saturated ones. 8 to 32 tasks have run only on the latter. Neither a rescale nor an [erasure](erasure.md) is in the black-box check.
+- `.ci/run` can exceed its goal of 45 minutes. `RepairIT` and `StoredSampleIT` take about four minutes each, and Maven runs the connectors', the server's and the system tests one after another, on each JDK.
+- After a kill of all nodes on saturated cores, rows were [4 to 14 s later](final-check.md#late-rows-after-a-kill-of-all-nodes) than with release 0.4.1, in three of three pairs.
+- No test checks for cycles between packages, and `reproductions/` still has several harnesses.
 - An idle worker takes about 0.04 cores, where the goal is 0.02. Its heartbeats, probes and notices each wake it, and [no compiler setting](thin-worker.md#compilation-no-default-changed) is a safe default.
 - The simulation has no rounds, so its delays above 37 workers lack up to 50 ms for each hop. No test on real processes has enough workers for rounds, rare pings or merged writes.
-- Live input takes [12 to 30% less CPU time](live-input-cost.md#all-changes-together) than in release 0.4.1, where the goal is half, and a backlog is level with Flink, where the goal is twice. The freshness figures in `docs/performance.md` mostly precede the fetch interval of 40 ms.
+- Live input takes [8 to 16% less CPU time](../docs/performance.md#cpu-time-at-500000-eventss) than in release 0.4.1, where the goal is half, and a backlog reaches 1.2 times Flink, where the goal is twice. [No stage dominates](../docs/performance.md#where-the-cpu-time-goes). Distinct counts, hopping windows and nested JSON have [no faster path](columnar-evaluation.md#tried-or-examined-and-not-built). The figures for faults in `docs/performance.md` mostly precede the fetch interval of 40 ms.
 - A coordinator's failover was measured [among 2,000 stubs](coordinator-shards.md#figures) without input, so its effect on events is not. After a pause, all workers reconnect, and a network thread reaches 59% for a second.
 - With 2,000 workers a coordinator's machine carries [20,000 small packets a second](coordinator-shards.md#packets), about 40% of the rate at which a tunnel delayed them by 350 ms.
 - The first [slow write](slow-state-writes.md) of `cluster/state` can still have six attempts. A recovery waits for a pending write of checkpoint records, and then for its own.
@@ -242,18 +245,20 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
-- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3, also [that with 2,001](two-thousand-workers.md#what-remains).
+- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3, also [that with 2,001](where-the-time-goes.md#what-stands-in-the-way).
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - After a recovery, a horizon [waits for a backup](simulation.md#seed-7192) that the restore budget limits, at the same priority as periodic backups. Simulation seed 7192, with 20 KiB/s, therefore converges after 80 s, and fails the limit of 60 s.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
 - A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover.
-- Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). A partition with over about 60,000 events/s sends more than four batches a second to every worker.
-- A sink's first write after each initialization is a transaction, and two [combinations of faults](idempotent-appends.md#two-holes-in-the-first-version) can let a late append pass its fence. No test runs appends with Kafka's ACLs, or with Kafka 4.0.
+- Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). With a heap under 4 GB, a partition with over about 80,000 events/s sends more than four batches a second to every worker.
+- With a slow leader, a source reads from followers, but its `complete_through` [still ages](slow-sources.md#what-remains). No test on real processes reaches the response of a congested source worker.
+- `ForeignProducerFence` and the markers of a claim's acquisition only fence writers of release 0.5.0, and can go with the upgrade from it.
 - The check of `scale-run` leaves P3 of split keys, the age of `complete_through` and the objects that a recovery reads to the black box.
 - In a cluster of only a few racks, the loss of a source's rack [reads up to a checkpoint interval again](checkpoint-schedule.md#the-cost). Views with a retention still checkpoint together.
 - The [checkpoint schedule](checkpoint-schedule.md)'s effect on recovery times was not measured.
 - The [store budget](store-budget.md#what-remains) does not limit the requests of a resumed job's downloads.
-- In a topic with under 32 partitions a commit takes four [replication rounds](idempotent-appends.md), and `client.rack` is [not supported](follower-fetches.md).
+- A row in the topic can wait for [six rounds of a slow broker](topic-freshness.md), because a sink task has one transaction at a time. A backlog gets one record batch for each transaction, which [was not measured](early-transactions.md#the-cost).
+- In a topic with under 32 partitions a commit takes five [replication rounds](early-transactions.md), and `client.rack` is [not supported](follower-fetches.md).
 - `scale-run` does not time the updates of seeded keys. Its figure for the hot key is useless once Kafka's acknowledgements take over a second. Its last check of seeded rows reads another row after each miss, so only the verifier proves all updates.
 
 ## Security

@@ -12,3 +12,8 @@ chain is connectors (2:04), server (1:42) and system tests (4:03), since Maven s
 | `UpgradeIT` now starts from f62751a, whose workers drain on SIGTERM and cannot finish once the coordinators are new. | The test kills a node 5 s after SIGTERM, as a service manager would. Its assertions are unchanged. |
 
 On 18f8003, `.ci/run` took 14 min 25 s on 32 saturated cores: 14:03 for JDK 17, 11:57 for JDK 25, 7 minutes for the mutations and 3 for the models, side by side. It has not been run on 2 cores.
+
+## The order of the classes
+
+At release 0.6.0 the system tests take about 4,400 s in all, in eight JVMs. In the file system's order, `StoredSampleIT` started last in one run, and took minutes alone. The classes now start in reverse alphabetical order,
+which puts most long ones first. More JVMs were not tried, because these tests have deadlines.

@@ -64,3 +64,37 @@ That time is the parent's recorded horizon. Both sides read it from the cluster 
 
 The first child keeps totals of its siblings' keys, so a replay from the empty state would count differently. Such a rebuild is refused.
 `specs/rescale.pml` has no windows. `RescaleExpiryTest` and the odd seeds of the rescaling range check these rules.
+
+## Where the pause goes
+
+Two small runs on shared cores had paused keys for 0.6 to 3.4 s. The request log and the nodes' logs show three parts.
+
+| Part | Evidence | Change |
+| --- | --- | --- |
+| Waiting for a core | Three cores for ten processes were 50 to 70% busy at 1,000 events/s, and 100% throughout the rescale. There, even a source's restart with 3 KB of state took 424 to 893 ms. With free cores it takes 162 to 355. | None. This was most of the pause. |
+| Listings of the parent | Each waiting child listed its parent's whole prefix four times a second, which is 65 KB at 750 MB. During a split, the children's own listings then took 140 to 390 ms. At 40,000 tasks that would have been over 100,000 listings a second. | A ready child refreshes like a standby, every 10 s. The listings of one later split took 46 to 112 ms. |
+| Two manifests in sequence | A child read its own backup manifest, and then its parent's. That is one round trip more than a planned move has. | Both are requested together. It was not timed alone, and all runs below have it. |
+
+All runs have a hot key and about 750 MB a task. Times are in ms.
+
+| Run | Children refresh | Listings | First child's pause | Worst active event, HTTP and topic | Result |
+| --- | --- | --- | --- | --- | --- |
+| 8 to 32 with a kill, 5 saturated cores, seed 7 | Every 250 ms | 1,011 | 943 to 2,671 | 2,800 and 3,473 | Exact, 195 s |
+| The same | Every 10 s | 477 | 661 to 2,498 | 2,705 and 4,196 | Exact, 218 s |
+| 4 to 16, 32 cores, seed 12 | Every 250 ms | 274 | 191 to 248 | 379 and 544 | Exact, 18 s |
+| The same, seed 13 | Every 10 s | 185 | 253 to 294 | 468 and 624 | Exact, 23 s |
+
+The slower refresh thus saves requests, but no gain in the pause was measured. The two runs on 32 cores are not comparable: their virtual machine waited for its host's cores for 11 and for 80 s in total.
+Four more runs of that series were ended by a timeout of 64 s that was set too low, and so have no check of their answers. Their logs give the time from one parent's stop until its last child was `running`, which follows its first answer:
+
+| Children refresh | Seeds 11, 12 and 13 | The host's delay of all cores, in s |
+| --- | --- | --- |
+| Every 250 ms | 766, 475, 429 | 167, 11, 305 |
+| Every 10 s | 901, 452, 296 | 431, 78, 80 |
+
+What remains, in the order of its likely gain:
+
+- A sink task restarts in a second write of the cluster state, about 100 ms after the split. The topic therefore missed the target in both complete runs.
+- With 8 tasks on 4 workers, both parents of a batch and all 8 children are on one worker. The first child starts to verify and rewrite while its siblings still load.
+- Siblings on one worker each list the parent and read its checkpoint. They could share one load.
+- 8 to 32 tasks have not run on free cores.

@@ -233,7 +233,7 @@ Two temporary builds changed one thing each. Their task states and faults are th
 | Backups from epoch 3 on are exempt from the budget | 26 s | All checks pass |
 
 So this is a delay of the expiry, with no loss, wrong row or hang. It is not fixed: without the budget, the backups after a loss of all nodes
-would read the whole state at an unlimited rate. Giving a backup that a horizon waits for priority over periodic ones was not tried.
+would read the whole state at an unlimited rate. Giving a backup that a horizon waits for priority over periodic ones was not tried. It is a [known issue](../docs/known-issues.md#crashes-and-hangs), and `ExpiryScheduleTest` has its expected failure.
 
 ## Seed 2000001397
 
@@ -250,6 +250,30 @@ and 400 each with rescales under damage, overlapping faults and failover bounds.
 | --- | --- | --- |
 | 1005000123, 1005000170 | 7.04 s against 7 s, and 5.01 s against 5 s | A cut [flaps with outages below 700 ms](bugs/impaired-workers-keep-tasks.md). |
 | 1005000388 | 2.81 s against 2.12 s | The sink of a revoked worker is placed on a starved worker, which [keeps it](bugs/impaired-workers-keep-tasks.md). |
+
+## Seeds after checksums in cursors
+
+None of these failed: 390 seeds with a reused leader epoch, 300 failover seeds from 1007000000, 150 rescale seeds from 3007000000, and 150 damage seeds from -90002000.
+Three ranges of damage seeds ended at a time limit, so their counts are unknown. One seed of them failed.
+
+In seed -3007001941, a partial task of a view with a retention loses its checkpoints and its backup after a split. The repair is refused, as [the manual](../docs/rescaling.md) states, and no row is wrong.
+`Damage.LOSE_STATE` spares the backup of an owner that seals windows, but not that of such a partial task, so the simulated operator expects a repair. The fault was not changed.
+
+## 49,000 seeds of release 0.6.0
+
+The goal was 100,000. A seed takes about 0.6 s of CPU time, and the cores were shared with CI. Two thirds of the seeds were ordinary ones from 50,000,000 on, and each other kind had 1,000 or 2,000. **33 failed, on 065afdfa, and none of them is fixed.**
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| -309899918, -309899821, -309899696, -309899359 | **P5:** `complete_through` passes events that the row lacks. | Kafka reuses a leader epoch while the source restarts. The source runs for 0.3 to 1 s before it finds other records and stops. By inference it sends progress meanwhile, so holding that back until its checksum lookups have ended is the fix to try. |
+| -309899156 | **P5:** a row lacks offset 4, after a skip from offset 5. | Not diagnosed. The reused epoch was reported as a truncation, so the gap may start too late. |
+| 900100014, 900100371, 900100961, and five more Avro seeds | P3 | In these three, a source first needs a schema during an outage of the store. The other five were not examined. |
+| 1000100136, 1000100428 | A delay over 5 s, and a healthy worker's revocation | Flapping cuts, by inference. |
+| 50042892 | A key is unavailable although its owner has not failed. | Not examined. |
+| -4999610, 50019528, 50028812, 400101249, 50039702 | No convergence within 60 s | Each passes with five times the timeout, which was tried only for this diagnosis. The first has 1 byte of credit. In the next two, backups wait for a budget of 20 KiB/s, which `RateLimiter` grants without a queue. |
+| 400100072, 400100402, 800100747, and nine more | `MemoryChecker` | The first two have [the smallest frames or segments](bugs/smallest-limits-exceed-simulation-checks.md). In the third, simulated reads bypass the reservation of HTTP requests. The others were not examined, and the worst held 1.6 times its limit. |
+
+The 990 seeds that ran with the new checksums had missed the first two rows. Those failed 5 of the 1,000 seeds that restore Kafka.
 
 ## Cost
 

@@ -3,7 +3,8 @@
 ## The problem
 
 With heaps of 512 MiB, `cold-uuid` gave 26,000 events per CPU-second, and Flink with RocksDB 39,000. The target is four times Flink, or 6.4 µs an event. **It is missed.**
-The figures below have one worker with 2 million events, which is the same state for each worker, on four cores of a busy machine that also ran the broker and the driver.
+[The second attempt](#the-second-attempt-scans-in-place-of-lookups) has the current figures.
+Those of the first attempt have one worker with 2 million events, which is the same state for each worker, on four cores of a busy machine that also ran the broker and the driver.
 Flink was not run again.
 
 ```
@@ -57,6 +58,80 @@ So even an ideal store of this design misses 6.4 µs, unless the path in memory 
 and its memory cannot hold a second's rows. Waiting for the interval would limit the sink to one frame a second.
 
 A view without a sink already applies deltas without a lookup.
+
+## The second attempt: scans in place of lookups
+
+A trace of one owner showed why the profile was flat. An overloaded edge alternated between queueing and spilling. Queued rows needed lookups, the scan kept the queue
+at 65,000 to 110,000 rows, and each checkpoint copied those keys. Most rows that the scan found needed a lookup too, because their row was still in memory as an emptied delta.
+
+These are **single runs** of the command above, on four cores of a machine with a load average of 40 to 70. Its speed varied by a third, so the table also divides the engine's CPU time by the
+broker's, which does the same work in each run. Changes in one row were not measured apart, and only the first two steps exceed the noise. The topics were exact in every run.
+
+| Version, each with those above it | Events per CPU-second | Engine / broker |
+| --- | --- | --- |
+| Release 0.5.0, with a profiler | 28,300 | 4.9 |
+| Keys of up to 64 bytes in their rows | 33,600 | 4.5 |
+| An overloaded edge spills every row that is not loaded; rounds follow the frames; emptied deltas take the scan's value. With a profiler. | 57,900 | 3.3 |
+| The scan filters during its merge. Two runs, the first with an allocation profiler. | 45,900, 67,800 | 4.4, 3.5 |
+| Overload is measured against half of the sent rows; a scan starts as dense as the last one ended. With a profiler. | 60,200 | 2.8 |
+| Prefetching in scans, flushes, evictions and filters. With a profiler. | 55,100 | 2.9 |
+
+On an idle machine with 32 cores, of which each engine had four, three alternating runs with seed 7 gave these figures for the warm job. They precede the limit on runs below.
+All of Braid's runs failed the final [reads over HTTP](#cold-reads-collapse-under-many-clients), which follow the measurement.
+
+| Release 0.5.0 | After | Flink with RocksDB |
+| --- | --- | --- |
+| 36,600, 29,800, 37,500 | 60,300, 67,000, 80,900 | 49,900, 52,300, 36,600 |
+
+With that limit, three alternating runs on four shared cores gave 58,700, 66,700 and 71,900, against Flink's 45,900, 74,400 and 34,600. All were exact, over HTTP too.
+The median is 1.45 times Flink's, and Flink won one pair.
+
+### Where the time goes
+
+Microseconds for each event, from the profiles of the first and the last row. The floor is an estimate for a store that writes each changed row once.
+
+| Work | Before | After | Floor |
+| --- | --- | --- | --- |
+| Garbage collection | 7.5 | 3.6 | 0.3 |
+| Lookups, with their disk reads | 6.9 | 0.4 | 0 |
+| Scans, and queueing their rows | 2.1 | 1.7 | 0.6 |
+| Flushes, compactions and their writes | 4.2 | 2.5 | 1.0 |
+| Eviction | 1.8 | 0.8 | 0.2 |
+| Unconfirmed keys in checkpoints | 1.5 | 0.2 | 0 |
+| Merging deltas, and building frames | 2.7 | 1.7 | 0.6 |
+| Sources, sinks and Kafka's client | 3.4 | 3.3 | 2.0 |
+| Compiler, coordinators and the rest | 5.2 | 3.9 | 0.5 |
+| Sum | 35.3 | 18.1 | 5.2 |
+
+### What stands in the way
+
+- **The collector.** About 230 MB are live, but medium-lived buffers keep the heap at 400 to 480 MB. The young generation stays at its minimum of 25 MB, and marking never stops.
+  Regions of 4 MiB were again worse: 24% in place of 20%, with full collections. Pooled buffers were not tried.
+- **The second write of each row,** which clears its mark. A mark could hold the number of its checkpoint and merge by maximum, so that a finished scan clears it implicitly. A row that changes
+  during the scan would still need the write, or a hot key would starve. By estimate that saves 11%, for a change of R10, its model and the metadata. It was not built.
+- Even without any store, the last two rows of the table exceed a quarter of Flink's time.
+
+### Wrong guesses
+
+- Overload first meant that rows change faster than the scan finds them. Both share the CPU, so their rates are about equal, and the edge fell back to lookups in some runs: the 45,900 above.
+- A round of the scan first added as many rows as the frames had taken. A long queue then never shrank. It now adds half as many.
+
+### Large state exhausted the heap
+
+```
+bin/braid-benchmark throughput --workload cold-uuid --events 20000000 --sellers 2000000 --workers 1 --partitions 2 --worker-memory 256m --warm-runs 0 --seed 11
+```
+
+The 17.7 million keys would take 2.1 GB as rows in memory, or eight times the heap. After the changes above, the worker ran out of memory after 170 s, with 1.9 GB of runs. Compactions
+need several turns of a saturated event loop for each segment of 256 KiB, so each store had well over 100 runs, and a scan holds blocks of all of them. Whether release 0.5.0 survives this was not measured.
+
+A store with over 48 runs now stops its input while compactions make progress. One run then ended with exact topics after 672 s, at **21,200** events per CPU-second. It had a profiler, shared its cores with tests, and read
+no key over HTTP. The collector took 33%. Flink's task manager does not start with that heap and the benchmark's settings, so there is no comparison at this size.
+
+### Cold reads collapse under many clients
+
+With 16 clients that each read batches of 5,000 cold keys from one worker, 2 to 12% of the keys failed the benchmark's comparison, in release 0.5.0 as well. In a repetition, the examples that I read were
+`unavailable` after the timeout of 10 s. With four clients all keys were exact in both versions. I suspect that the polls of 80,000 keys lengthen each turn of the loop, in which a store starts only 512 block reads. It is not fixed.
 
 ## Cold keys in the topic after a restore
 

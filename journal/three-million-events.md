@@ -64,3 +64,38 @@ P2 and P5 passed in the driver. The verifier did not finish, because one produce
 **P3 failed, with up to 8.2 s.** 686 of its 720 probes above 2 s went to owners on one machine, whose host stole 60 to 69% of its time while it needed 36%. P4 failed for one planned move.
 
 So a machine must need under a third of its cores to be safe on these hosts. The large run gets 13 workers for 8 cores in place of 16, and source workers get 8 cores.
+
+## The fourth run: a slow broker
+
+The run with 2,000 workers failed P3 for one source, most likely on its path to one broker. Sources now also fetch from a follower while the leader is overdue, which has run only against a proxy on one machine.
+Does that keep P3 at the full load, through a burst, and while one real broker's packets are late or lost? Do the probes keep their rate? A failure here is ten times cheaper than in the large run. The cluster has the first run's shape.
+
+It ran on 58830442 with 296 workers, on 97 machines with 524 cores, and cost 64 core-hours. The load had a burst of 9.5M events/s, a frozen machine and a killed source worker. **All 646M events were exact, and P2, P4 and P5 passed.**
+
+| Off the faults' paths, in ms | Median | p99 | Worst |
+| --- | --- | --- | --- |
+| Over HTTP | 251 | 478 | 1,139 |
+| Of that, the batch read that showed the probe | 100 | 260 | |
+| The two topics | 288 and 316 | 1,223 and 1,527, and 564 to 871 in each 10 s outside the two periods below | 3,720 |
+
+- **P3 held over HTTP,** also while one broker's packets were 150 ms late and 5% of them lost, for 25 s. Only eight times was a reader more than 1 s from its partition's end, and never by more than 1.1 s.
+- **P3 failed in the topics, twice.** In the load's first second, three new sinks took up to 2.4 s. And two of the 20 timed partitions took up to 3.7 s during the slow broker, which probably led them. A transaction has no follower to turn to.
+- The probes kept their rate, except that those for the slow broker were acknowledged up to 12 s late. `complete_through` was then 4 s old.
+- A recorder ran, but its history was lost. It asked for each key's path in turn, and had not finished when the cluster was given back. It now asks for 16 at a time.
+
+## The fifth run: transactions again
+
+[Appends could not be fenced](idempotent-appends.md), so the sinks use transactions again, with fewer replication rounds than in the first run. That is about 4,000 transactions a second.
+Can 24 brokers commit those within P3, in a burst too? The large run needs the answer to size Kafka. The cluster and the faults are those of the fourth run, without the slow broker.
+
+It ran on 70aa5d25, and cost 54 core-hours. **All 495M events were exact, P2, P4 and P5 passed, and P3 failed in the topics,** 154 times among 51,686 timed rows.
+
+| Off the faults' paths, in ms | Median | p99 | Worst |
+| --- | --- | --- | --- |
+| Over HTTP | 274 | 500 | 1,374 |
+| The two topics | 376 | 1,827 and 1,545 | 5,575 |
+| Kafka's acknowledgement of a probe, from its scheduled time | 80 | 2,357 | 4,142 |
+
+**So 24 brokers with 4 cores are too few.** They were 39% idle on average, where they had been 49%, and the busiest 14%. A plain replicated write was as slow as a sink's transaction.
+The hosts also stole more than in the fourth run, 13% against 9%, so the two runs do not isolate the cost of transactions. Five of the 20 timed sinks had nearly all late rows, and one of them for two minutes.
+The recorder's job also failed only P3: 4,449 times in the topic, 15 times over HTTP, and 215 times for a `complete_through` of up to 2.4 s. The large run gets 32 brokers with 8 cores.

@@ -24,7 +24,8 @@ exit_with_error() {
 # content, because copies and clock skew make modification times unreliable.
 get_snapshot_directory() {
   local checksum
-  checksum=$({ find "$braid_home"/{pom.xml,bin/lib,examples} "$braid_home"/braid-*/{pom.xml,src/main} \
+  checksum=$({ find "$braid_home"/{pom.xml,bin/lib,examples} \
+    "$braid_home"/{,testing/,benchmarks/}braid-*/{pom.xml,src/main} \
     -type f -exec cksum {} + 2>/dev/null || true; } | LC_ALL=C sort | cksum)
   echo "$snapshot_root/$1-${checksum// /-}"
 }
@@ -64,8 +65,8 @@ release_build_lock() {
 build_module() {
   command -v mvn >/dev/null || exit_with_error "the first use in a checkout needs Maven, but mvn is not on PATH"
   echo "braid: building $1" >&2
-  rm -rf "$braid_home"/braid-*/target/launcher
-  (cd "$braid_home" && mvn -B -q -T 1C -Dquick -Dlauncher -Dmaven.test.skip -pl "$1" -am \
+  rm -rf "$braid_home"/{,testing/,benchmarks/}braid-*/target/launcher
+  (cd "$braid_home" && mvn -B -q -T 1C -Dquick -Dlauncher -Dmaven.test.skip -pl ":$1" -am \
     package dependency:build-classpath -DincludeScope=runtime \
     -Dmdep.outputFile=target/launcher/classpath) >&2 </dev/null ||
     exit_with_error "the build of $1 failed"
@@ -73,12 +74,15 @@ build_module() {
 
 # Moves the project's jars from the build of module $1 into snapshot $2.
 store_snapshot() {
-  local output=$braid_home/$1/target/launcher snapshot=$2 entries entry class_path=
+  local output snapshot=$2 entries entry class_path=
+  for output in "$braid_home"/{,testing/,benchmarks/}"$1"/target/launcher; do
+    [[ ! -d $output ]] || break
+  done
   find "$snapshot_root" -mindepth 1 -maxdepth 1 -type d -mtime "+$SNAPSHOT_RETENTION_DAYS" -exec rm -rf {} +
   mkdir -p "$snapshot"
   IFS=: read -ra entries <<<"$(<"$output/classpath")"
   for entry in "$output/$1.jar" "${entries[@]}"; do
-    if [[ $entry == "$braid_home"/braid-* ]]; then
+    if [[ $entry == "$braid_home"/*/target/launcher/* ]]; then
       mv "$entry" "$snapshot"
       entry=$snapshot/${entry##*/}
     fi

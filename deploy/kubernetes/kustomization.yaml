@@ -6,7 +6,7 @@ resources: [services.yaml, coordinators.yaml, workers.yaml]
 images:
   - name: braid
     newName: braid
-    newTag: 0.5.0
+    newTag: 0.6.0
 # A change of the file renames the ConfigMap, which starts a rolling restart.
 configMapGenerator:
   - name: braid

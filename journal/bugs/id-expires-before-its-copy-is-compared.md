@@ -13,3 +13,4 @@
 **Fix.** A sample has the offsets of the confirmed position. A stamp is at least a retention after the horizon. An owner on another worker can still expire an id early, by the difference of the two clocks.
 
 **Test.** `DeduplicationScheduleTest.endOfARestoredScanConfirmsNoLaterCopy` and `idIsRetainedAfterABackwardStepOfTheOwnersClock`, each with a mutation.
+The first depends on seeds, of which about one in 9,000 shows the bug. Changes of the sinks' timing made both original seeds miss it, so a third was added. A first scripted schedule did not catch the mutation.

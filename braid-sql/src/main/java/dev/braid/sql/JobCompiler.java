@@ -89,7 +89,8 @@ public final class JobCompiler {
 
   /**
    * Compiles an update or a resumption of the job that has {@code storedViews}. Those keep their
-   * dialect, and the limit on the words for each event applies only if a view is added.
+   * dialect, and the limit on the words for each event applies only if a view or an aggregate is
+   * added.
    */
   public static JobPlan compileJob(
       String jobText,
@@ -291,11 +292,12 @@ public final class JobCompiler {
     DeclaredSource input = getSource(start);
     String name = declareName("view");
     DistributionClause distribution = DistributionClause.readClause(tokens);
-    long retentionMillis = WindowClause.readRetention(tokens, parameters);
+    ViewOptions options = ViewOptions.readOptions(tokens, parameters);
+    long retentionMillis = options.retentionMillis();
     tokens.expectKeyword("AS");
     RankingPlan ranking = RankingClause.readRanking(name, tokens, views);
     if (ranking != null) {
-      if (retentionMillis > 0 || distribution != null) {
+      if (!options.equals(ViewOptions.NONE) || distribution != null) {
         throw new JobFileException(
             start, "ranking " + name + " takes no options; it follows those of its view");
       }
@@ -322,13 +324,21 @@ public final class JobCompiler {
       if (ids != null && distribution != null) {
         throw new JobFileException(start, "a view with DISTINCT ON cannot have DISTRIBUTED BY");
       }
+      if (ids != null && options.deleteWhen() != null) {
+        throw new JobFileException(
+            start,
+            "a view with DISTINCT ON cannot have delete_when, because it keeps no record that it has written; put the option on the views of the job that reads its topic");
+      }
       Query query = ids != null ? ids : Query.readQuery(tokens, retentionMillis);
       ViewPlanner planner =
           new ViewPlanner(query, input, dialect, parameters, loadFunctions(stored, start));
       ViewPlan view =
           ids != null
               ? planner.planDeduplication(name, retentionMillis)
-              : planner.planAggregation(name);
+              : planner.planAggregation(
+                  name, options.deleteWhen(), stored == null ? null : stored.plan());
+      hasNewView |=
+          stored != null && view.layout().getGeneration() > stored.plan().layout().getGeneration();
       views.add(distribution == null ? view : distribution.applyTo(view));
     } catch (StackOverflowError error) {
       throw createComplexityError(name, start);

@@ -8,17 +8,21 @@ import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.Expression.RowValue;
 import dev.braid.core.plan.OutputColumn;
+import dev.braid.core.plan.RowGeneration;
 import dev.braid.core.plan.RowLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the words of a view's row to its aggregates. Equal aggregates share their words. Each
  * {@code add} method returns the expression that reads the aggregate's result.
+ *
+ * <p>Aggregates of different generations cover different events, so they share nothing.
  */
 final class RowBuilder {
   private record Input(
@@ -28,31 +32,61 @@ final class RowBuilder {
 
   private record SumResult(int sum, int countWord, @Nullable Long emptyValue) {}
 
-  /** The first counter is the version, which is {@code COUNT(*)}. */
-  private final List<Input> counters =
-      new ArrayList<>(List.of(new Input(Function.COUNT, Expression.TRUE, null, Expression.TRUE)));
+  private static final class Generation {
+    final int firstColumn;
+    final List<Input> counters = new ArrayList<>();
+    final List<Input> sums = new ArrayList<>();
+    final List<Input> extrema = new ArrayList<>();
+    final List<Input> latestValues = new ArrayList<>();
+    final List<BlobInput> blobs = new ArrayList<>();
 
-  private final List<Input> sums = new ArrayList<>();
-  private final List<Input> extrema = new ArrayList<>();
-  private final List<Input> latestValues = new ArrayList<>();
-  private final List<BlobInput> blobs = new ArrayList<>();
+    Generation(int firstColumn) {
+      this.firstColumn = firstColumn;
+    }
+
+    RowGeneration describeLayout() {
+      return new RowGeneration(
+          firstColumn,
+          counters.size(),
+          sums.size(),
+          extrema.size(),
+          latestValues.size(),
+          blobs.size());
+    }
+  }
+
+  /** Only the last one takes new aggregates. */
+  private final List<Generation> generations = new ArrayList<>(List.of(new Generation(0)));
+
+  private int selectedGeneration;
+  private boolean lacksAggregate;
   private final Map<Expression, SumResult> sumResults = new HashMap<>();
   private final ColumnScope scope;
+  private @Nullable Expression erasureCondition;
 
   RowBuilder(ColumnScope scope) {
     this.scope = scope;
+    // The first counter is the version, which is COUNT(*).
+    getSelected().counters.add(new Input(Function.COUNT, Expression.TRUE, null, Expression.TRUE));
   }
 
   RowValue addCount(Expression argument, Expression filter) {
     Expression counted = scope.isNullable(argument) ? argument : Expression.TRUE;
     return new RowValue(
         RowValue.Part.COUNT,
-        addDistinct(counters, new Input(Function.COUNT, counted, null, filter)));
+        addDistinct(
+            getSelected().counters,
+            RowGeneration::getWidth,
+            new Input(Function.COUNT, counted, null, filter)));
   }
 
   /** The sum of no values is {@code emptyValue}, where null stands for NULL. */
   Expression addSum(Expression argument, Expression filter, @Nullable Long emptyValue) {
-    int sum = addDistinct(sums, new Input(Function.SUM, argument, null, filter));
+    int sum =
+        addDistinct(
+            getSelected().sums,
+            RowGeneration::sumCount,
+            new Input(Function.SUM, argument, null, filter));
     Expression result = new RowValue(RowValue.Part.SUM, sum);
     int countWord = RowLayout.VERSION;
     if (emptyValue == null || emptyValue != 0) {
@@ -70,7 +104,9 @@ final class RowBuilder {
               : new Expression.NumberLiteral(emptyValue);
       result = new Expression.Case(List.of(hasValues, result, empty));
     }
-    sumResults.put(result, new SumResult(sum, countWord, emptyValue));
+    if (!lacksAggregate) {
+      sumResults.put(result, new SumResult(sum, countWord, emptyValue));
+    }
     return result;
   }
 
@@ -80,7 +116,9 @@ final class RowBuilder {
     Input input = new Input(function, argument, time, filter);
     return new RowValue(
         RowValue.Part.valueOf(function.name()),
-        addDistinct(function == Function.LATEST ? latestValues : extrema, input));
+        function == Function.LATEST
+            ? addDistinct(getSelected().latestValues, RowGeneration::latestCount, input)
+            : addDistinct(getSelected().extrema, RowGeneration::extremumCount, input));
   }
 
   /** Adds an aggregate with a blob, of which {@code blob} computes that of one record. */
@@ -88,29 +126,99 @@ final class RowBuilder {
       Accumulator accumulator, Expression blob, Expression filter, ColumnType resultType) {
     int index =
         addDistinct(
-            blobs, new BlobInput(accumulator, new Input(Function.BLOB, blob, null, filter)));
+            getSelected().blobs,
+            RowGeneration::blobCount,
+            new BlobInput(accumulator, new Input(Function.BLOB, blob, null, filter)));
     return new RowValue(
         resultType == ColumnType.VARCHAR ? RowValue.Part.TEXT_BLOB : RowValue.Part.NUMBER_BLOB,
         index);
   }
 
+  void setErasureCondition(Expression condition) {
+    erasureCondition = condition;
+  }
+
+  /** Closes the last generation. The next one is for the columns from {@code firstColumn} on. */
+  void startGeneration(int firstColumn) {
+    removeEmptyGeneration();
+    generations.add(new Generation(firstColumn));
+  }
+
+  /** Removes the last generation if no column has needed it. */
+  void removeEmptyGeneration() {
+    RowGeneration last = generations.get(getLastGeneration()).describeLayout();
+    if (last.getWidth() + last.blobCount() == 0) {
+      generations.remove(getLastGeneration());
+    }
+  }
+
+  private int getLastGeneration() {
+    return generations.size() - 1;
+  }
+
+  /** Makes the {@code add} methods use {@code generation}. */
+  void selectGeneration(int generation) {
+    selectedGeneration = generation;
+    lacksAggregate = false;
+  }
+
+  /** Returns whether the selected generation is closed, and an {@code add} method has failed. */
+  boolean lacksAggregate() {
+    return lacksAggregate;
+  }
+
   RowLayout buildLayout() {
+    Generation first = generations.get(0);
     return new RowLayout(
-        counters.size(),
-        sums.size(),
-        extrema.size(),
-        latestValues.size(),
-        blobs.stream().map(BlobInput::accumulator).toList());
+        first.counters.size(),
+        first.sums.size(),
+        first.extrema.size(),
+        first.latestValues.size(),
+        generations.stream()
+            .flatMap(each -> each.blobs.stream())
+            .map(BlobInput::accumulator)
+            .toList(),
+        erasureCondition != null,
+        generations.stream().skip(1).map(Generation::describeLayout).toList());
   }
 
   List<Aggregate> buildAggregates() {
     RowLayout layout = buildLayout();
     List<Aggregate> aggregates = new ArrayList<>();
-    appendAggregates(counters.subList(1, counters.size()), counter -> counter + 1, aggregates);
-    appendAggregates(sums, layout::getSumWord, aggregates);
-    appendAggregates(extrema, layout::getExtremumWord, aggregates);
-    appendAggregates(latestValues, layout::getLatestWord, aggregates);
-    appendAggregates(blobs.stream().map(BlobInput::input).toList(), blob -> blob, aggregates);
+    for (int number = 0; number <= layout.getGeneration(); number++) {
+      Generation generation = generations.get(number);
+      // The version needs no aggregate.
+      int firstCounter = number == 0 ? 1 : 0;
+      appendAggregates(
+          generation.counters.subList(firstCounter, generation.counters.size()),
+          sumEarlier(number, RowGeneration::getWidth) + firstCounter,
+          word -> word,
+          aggregates);
+      appendAggregates(
+          generation.sums,
+          sumEarlier(number, RowGeneration::sumCount),
+          layout::getSumWord,
+          aggregates);
+      appendAggregates(
+          generation.extrema,
+          sumEarlier(number, RowGeneration::extremumCount),
+          layout::getExtremumWord,
+          aggregates);
+      appendAggregates(
+          generation.latestValues,
+          sumEarlier(number, RowGeneration::latestCount),
+          layout::getLatestWord,
+          aggregates);
+      appendAggregates(
+          generation.blobs.stream().map(BlobInput::input).toList(),
+          sumEarlier(number, RowGeneration::blobCount),
+          blob -> blob,
+          aggregates);
+    }
+    if (erasureCondition != null) {
+      aggregates.add(
+          new Aggregate(Function.ERASURE, Expression.TRUE, erasureCondition, RowLayout.VERSION));
+    }
     return aggregates;
   }
 
@@ -130,7 +238,7 @@ final class RowBuilder {
   }
 
   private static void appendAggregates(
-      List<Input> inputs, IntUnaryOperator wordFinder, List<Aggregate> target) {
+      List<Input> inputs, int firstIndex, IntUnaryOperator wordFinder, List<Aggregate> target) {
     for (int index = 0; index < inputs.size(); index++) {
       Input input = inputs.get(index);
       target.add(
@@ -138,15 +246,35 @@ final class RowBuilder {
               input.function,
               input.argument,
               input.filter,
-              wordFinder.applyAsInt(index),
+              wordFinder.applyAsInt(firstIndex + index),
               input.time));
     }
   }
 
-  private static <T> int addDistinct(List<T> inputs, T input) {
+  private Generation getSelected() {
+    return generations.get(selectedGeneration);
+  }
+
+  private int sumEarlier(int generation, ToIntFunction<RowGeneration> countGetter) {
+    return generations.stream()
+        .limit(generation)
+        .map(Generation::describeLayout)
+        .mapToInt(countGetter)
+        .sum();
+  }
+
+  /**
+   * Returns the index of {@code input}, after those that {@code countGetter} finds in earlier
+   * generations.
+   */
+  private <T> int addDistinct(List<T> inputs, ToIntFunction<RowGeneration> countGetter, T input) {
     if (!inputs.contains(input)) {
+      if (selectedGeneration < getLastGeneration()) {
+        lacksAggregate = true;
+        return 0;
+      }
       inputs.add(input);
     }
-    return inputs.indexOf(input);
+    return sumEarlier(selectedGeneration, countGetter) + inputs.indexOf(input);
   }
 }

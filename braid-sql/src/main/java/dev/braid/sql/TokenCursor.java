@@ -47,6 +47,11 @@ final class TokenCursor {
     return new TokenCursor(tokens, names, tokenIndex);
   }
 
+  /** Returns a cursor in {@code embeddedTokens}, which can refer to this file's names. */
+  TokenCursor withTokens(List<Token> embeddedTokens) {
+    return new TokenCursor(embeddedTokens, names, 0);
+  }
+
   int getIndex() {
     return index;
   }

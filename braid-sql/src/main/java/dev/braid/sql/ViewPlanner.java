@@ -12,6 +12,7 @@ import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,10 +91,12 @@ final class ViewPlanner {
         languageVersion);
   }
 
-  ViewPlan planAggregation(String name) throws JobFileException {
+  /** {@code stored} is the view with this name in the job that the file updates or resumes. */
+  ViewPlan planAggregation(String name, @Nullable Syntax deleteWhen, @Nullable ViewPlan stored)
+      throws JobFileException {
     addKeyColumns();
-    List<TypedExpression> values =
-        outputTranslator.translateValues(query.items().stream().map(Query.Item::value).toList());
+    Expression filter = deleteWhen == null ? relation.filter() : addErasure(deleteWhen);
+    List<TypedExpression> values = translateOutputs(stored);
     RowLayout layout = row.buildLayout();
     if (layout.getWidth() > MAX_ROW_WIDTH || layout.getBlobCount() > MAX_BLOB_COUNT) {
       throw new JobFileException(
@@ -110,7 +113,7 @@ final class ViewPlanner {
         new ViewPlan(
             name,
             layout,
-            relation.filter(),
+            filter,
             keyColumns,
             row.buildAggregates(),
             outputColumns,
@@ -120,6 +123,61 @@ final class ViewPlanner {
             /* distribution= */ null);
     checkRecordExpressions(plan);
     return plan;
+  }
+
+  /** The columns after those of {@code stored} begin a generation, which may stay empty. */
+  private List<TypedExpression> translateOutputs(@Nullable ViewPlan stored)
+      throws JobFileException {
+    Set<Integer> firstColumns = new HashSet<>();
+    if (stored != null) {
+      stored.layout().appended().forEach(generation -> firstColumns.add(generation.firstColumn()));
+      firstColumns.add(stored.outputColumns().size());
+    }
+    List<TypedExpression> values = new ArrayList<>();
+    for (Query.Item item : query.items()) {
+      if (firstColumns.contains(values.size())) {
+        row.startGeneration(values.size());
+      }
+      values.add(translateOutput(item.value()));
+    }
+    row.removeEmptyGeneration();
+    return values;
+  }
+
+  /**
+   * Uses the first generation that has all aggregates of the column, or else adds all of them to
+   * the last one. A new sum divided by an old count would be no average.
+   */
+  private TypedExpression translateOutput(Syntax output) throws JobFileException {
+    for (int generation = 0; ; generation++) {
+      row.selectGeneration(generation);
+      TypedExpression value = outputTranslator.translateValue(output);
+      if (!row.lacksAggregate()) {
+        return value;
+      }
+    }
+  }
+
+  /** Returns the view's filter, which an erasure passes whatever WHERE says. */
+  private Expression addErasure(Syntax deleteWhen) throws JobFileException {
+    if (scope.window() != null) {
+      throw deleteWhen.createError(
+          "a view with windows cannot have delete_when, because a record would erase only the windows of its own time; give the view a retention");
+    }
+    if (!relation.unnests().isEmpty()
+        && keyColumns.stream().noneMatch(column -> dependsOnElement(column.value()))) {
+      throw deleteWhen.createError(
+          "with UNNEST, delete_when needs a GROUP BY column from the array, because a record without elements would erase nothing");
+    }
+    Expression condition = translator.translateCondition(deleteWhen);
+    row.setErasureCondition(condition);
+    return relation.filter().equals(Expression.TRUE)
+        ? Expression.TRUE
+        : new Expression.Case(List.of(condition, Expression.TRUE, relation.filter()));
+  }
+
+  private static boolean dependsOnElement(Expression value) {
+    return Expression.containsPart(value, Expression.Ordinal.class::isInstance);
   }
 
   /** The window's start is the last key column, wherever GROUP BY names it or the window's end. */

@@ -32,16 +32,8 @@ record WindowClause(
   private static final int MAX_WINDOWS_PER_EVENT = 1440;
   private static final int MAX_INTERVAL_DAYS = 3660;
 
-  /** Reads a view's {@code WITH (retention = '1 day')}, or returns zero if it has none. */
+  /** Reads the value of a view's option {@code retention}. */
   static long readRetention(TokenCursor tokens, JobParameters parameters) throws JobFileException {
-    if (!tokens.acceptKeyword("WITH")) {
-      return 0;
-    }
-    tokens.expectKeyword("(");
-    if (!tokens.acceptKeyword("RETENTION") && !tokens.acceptKeyword("'RETENTION'")) {
-      throw tokens.createExpectationError("retention, the only option of a view");
-    }
-    tokens.expectKeyword("=");
     Token value = tokens.readToken();
     Long millis =
         value.image.startsWith("'")
@@ -53,7 +45,6 @@ record WindowClause(
           "option retention must be a duration such as '2 hours', from 1 millisecond to %s days"
               .formatted(MAX_INTERVAL_DAYS));
     }
-    tokens.expectKeyword(")");
     return millis;
   }
 

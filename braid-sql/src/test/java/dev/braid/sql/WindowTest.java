@@ -98,7 +98,7 @@ class WindowTest {
           retention = '0 days' | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
           retention = '1 month' | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
           retention = INTERVAL '1' DAY | TUMBLE(s, ts, INTERVAL '1' DAY) | such as '2 hours'
-          ttl = '1 day' | TUMBLE(s, ts, INTERVAL '1' DAY) | the only option
+          ttl = '1 day' | TUMBLE(s, ts, INTERVAL '1' DAY) | the only options
           """)
   void invalidRetentionIsRefusedWithItsCause(String option, String from, String expectedCause) {
     String job =

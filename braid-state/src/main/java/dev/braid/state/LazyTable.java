@@ -21,6 +21,9 @@ public interface LazyTable {
     return mergeRow(KeyHash.hashKey(key, offset, length), key, offset, length, delta);
   }
 
+  /** Merges {@code delta} into a row, without counting as a repeated change of its key. */
+  void amendRow(int row, long[] delta);
+
   /** Completes the delta for which {@link #mergeRow} has just returned {@code row}. */
   void mergeBlobs(int row, byte[][] blobs);
 
@@ -50,6 +53,9 @@ public interface LazyTable {
    * load the value.
    */
   boolean readRow(int row, long[] target);
+
+  /** Returns whether {@link #readRow} needs no lookup. It starts none. */
+  boolean isLoaded(int row);
 
   /** Gets the blobs of a row for which {@link #readRow} has just returned true. */
   void readBlobs(int row, byte[][] target);

@@ -112,7 +112,8 @@ public interface TaskStore {
   boolean isCheckpointNeeded();
 
   /**
-   * Returns whether the memory budget is exhausted, so that the task should request no more input.
+   * Returns whether the memory budget is exhausted or compactions are far behind, so that the task
+   * should request no more input.
    */
   boolean isFull();
 

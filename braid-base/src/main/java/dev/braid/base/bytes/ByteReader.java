@@ -108,14 +108,27 @@ public final class ByteReader {
   }
 
   public long readSignedVarLong() {
-    long value = readVarLong();
+    return decodeZigzag(readVarLong());
+  }
+
+  private static long decodeZigzag(long value) {
     return (value >>> 1) ^ -(value & 1);
   }
 
   public void readWords(long[] target, int offset, int count) {
+    int next = position;
     for (int index = 0; index < count; index++) {
-      target[offset + index] = readSignedVarLong();
+      long value = next < limit ? bytes[next] : -1;
+      if (value >= 0) {
+        next++;
+      } else {
+        position = next;
+        value = readVarLong();
+        next = position;
+      }
+      target[offset + index] = decodeZigzag(value);
     }
+    position = next;
   }
 
   public long[] readSizedWords() {

@@ -85,7 +85,18 @@ public final class BraidClient {
   /** Adds the new views and sinks of {@code sql} to a job, without waiting for their tasks. */
   public JsonNode updateJob(
       String name, String sql, Map<String, String> parameters, @Nullable Integer parallelism) {
-    String body = formatJob(name, sql, parameters, parallelism).toString();
+    return updateJob(name, sql, parameters, parallelism, /* allowsDrop= */ false);
+  }
+
+  /** With {@code allowsDrop}, it also drops the views and sinks that {@code sql} lacks. */
+  public JsonNode updateJob(
+      String name,
+      String sql,
+      Map<String, String> parameters,
+      @Nullable Integer parallelism,
+      boolean allowsDrop) {
+    String body =
+        formatJob(name, sql, parameters, parallelism).put("allow_drop", allowsDrop).toString();
     return transport.sendRequest(
         new ApiRequest(
             "PUT",
@@ -428,11 +439,21 @@ public final class BraidClient {
    * first.
    */
   public JsonNode exportRows(String job, String view, @Nullable String cursor) {
-    return getJson(
-        formatViewPath(job, view)
-            + "/export?limit="
-            + MAX_BATCH_KEY_COUNT
-            + (cursor == null ? "" : "&cursor=" + encodeSegment(cursor)));
+    return getJson(formatExportTarget(job, view, cursor));
+  }
+
+  /** Like {@link #exportRows}, but leaves the reply unparsed. */
+  public ExportedPage exportPage(String job, String view, @Nullable String cursor) {
+    return new ExportedPage(
+        transport.fetchBytes(
+            ApiRequest.ofGet(formatExportTarget(job, view, cursor), REQUEST_TIMEOUT)));
+  }
+
+  private static String formatExportTarget(String job, String view, @Nullable String cursor) {
+    return formatViewPath(job, view)
+        + "/export?limit="
+        + MAX_BATCH_KEY_COUNT
+        + (cursor == null ? "" : "&cursor=" + encodeSegment(cursor));
   }
 
   /** Reads a ranking. A null argument has the server's default. */

@@ -1,16 +1,16 @@
 package dev.braid.cli.job;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.CommandException;
 import dev.braid.cli.Deadline;
 import dev.braid.cli.Progress;
 import dev.braid.cli.client.ApiException;
 import dev.braid.cli.client.BraidClient;
+import dev.braid.cli.client.ExportedPage;
 import dev.braid.cli.cluster.ClientOptions;
-import dev.braid.cli.output.TerminalText;
 import java.io.PrintWriter;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,40 +55,64 @@ public final class ExportCommand implements Runnable {
     BraidClient client = clientOptions.openClient();
     PrintWriter output = spec.commandLine().getOut();
     Progress progress = new Progress(spec.commandLine().getErr());
-    do {
-      JsonNode page = getPage(client);
-      StringBuilder lines = new StringBuilder();
-      for (JsonNode row : page.path("rows")) {
-        lines.append(TerminalText.formatJson(row)).append('\n');
-      }
-      output.append(lines);
+    ExportedPage page = getPage(client);
+    while (true) {
+      String expectedCursor = page.peekNextCursor();
+      CompletableFuture<@Nullable ExportedPage> nextPage = prefetchPage(client, expectedCursor);
+      ExportedPage.Lines lines = formatLines(page);
+      output.write(lines.text());
       if (output.checkError()) {
         throw new CommandException("cannot write to standard output");
       }
-      rowCount += page.path("rows").size();
+      rowCount += lines.rowCount();
       progress.maybePrint(() -> "Exported " + rowCount + " rows");
-      cursor = page.path("next_cursor").textValue();
-    } while (cursor != null);
+      cursor = lines.nextCursor();
+      if (cursor == null) {
+        return;
+      }
+      ExportedPage prefetched = cursor.equals(expectedCursor) ? nextPage.join() : null;
+      page = prefetched != null ? prefetched : getPage(client);
+    }
   }
 
-  private JsonNode getPage(BraidClient client) {
+  /** Completes with null after a failure, which {@link #getPage} then retries or reports. */
+  private CompletableFuture<@Nullable ExportedPage> prefetchPage(
+      BraidClient client, @Nullable String pageCursor) {
+    return pageCursor == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.<@Nullable ExportedPage>supplyAsync(
+                () -> client.exportPage(job, view, pageCursor))
+            .exceptionally(failure -> null);
+  }
+
+  private ExportedPage.Lines formatLines(ExportedPage page) {
+    try {
+      return page.formatLines();
+    } catch (ApiException failure) {
+      throw describeFailure(failure);
+    }
+  }
+
+  private ExportedPage getPage(BraidClient client) {
     Deadline deadline = new Deadline(timeout);
     while (true) {
       try {
-        return client.exportRows(job, view, cursor);
+        return client.exportPage(job, view, cursor);
       } catch (ApiException failure) {
-        if (failure.getStatusCode() == HttpURLConnection.HTTP_UNAVAILABLE
-            && deadline.waitForRetry()) {
-          continue;
+        if (failure.getStatusCode() != HttpURLConnection.HTTP_UNAVAILABLE
+            || !deadline.waitForRetry()) {
+          throw describeFailure(failure);
         }
-        if (cursor == null) {
-          throw failure;
-        }
-        throw new CommandException(
+      }
+    }
+  }
+
+  private CommandException describeFailure(ApiException failure) {
+    return cursor == null
+        ? failure
+        : new CommandException(
             "%s. The export is incomplete after %d rows: continue it with --cursor %s"
                 .formatted(failure.getMessage(), rowCount, cursor),
             failure);
-      }
-    }
   }
 }

@@ -114,6 +114,16 @@ public final class StatusCommand implements Runnable {
       output.println("Rescale: " + RescaleCommand.describeProgress(status));
     }
     printProblems(status, output);
+    printSection(
+        "Appended aggregates",
+        status.path("appended_aggregates"),
+        output,
+        "view",
+        "columns",
+        "phase",
+        "start_time",
+        "start_offsets");
+    printSection("Drops", status.path("drops"), output, "kind", "name", "phase");
     printSection("Result topics", status.path("sinks"), output, "topic", "sink", "view", "lag_ms");
     printSection(
         "View starts",

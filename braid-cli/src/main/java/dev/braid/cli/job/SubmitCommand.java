@@ -12,6 +12,7 @@ import dev.braid.cli.transfer.JobImport;
 import dev.braid.cli.transfer.JobObjects;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -51,11 +52,20 @@ public final class SubmitCommand implements Runnable {
   @Option(
       names = "--update",
       description =
-          "Apply the file's new views, sinks, derived columns, commit intervals and Kafka addresses to the running job.")
+          "Apply the file's new views, sinks, appended columns, commit intervals and Kafka addresses to the running job.")
   private boolean isUpdate;
+
+  @Option(
+      names = "--allow-drop",
+      description =
+          "With --update, drop the views and sinks that the file lacks. That deletes a view's state for good.")
+  private boolean allowsDrop;
 
   @Override
   public void run() {
+    if (allowsDrop && !isUpdate) {
+      throw new CommandException("--allow-drop needs --update");
+    }
     Map<String, Object> originFields = new TreeMap<>(originOptions.toRequestFields(isUpdate));
     originFields.putAll(importOptions.toRequestFields(isUpdate || !originFields.isEmpty()));
     Map<String, String> defaultParameters =
@@ -69,7 +79,7 @@ public final class SubmitCommand implements Runnable {
     Map<String, String> parameters = jobFile.mergeParameters(defaultParameters);
     JsonNode stored =
         isUpdate
-            ? client.updateJob(jobName, jobFile.getText(), parameters, parallelism)
+            ? client.updateJob(jobName, jobFile.getText(), parameters, parallelism, allowsDrop)
             : client.submitJob(jobName, jobFile.getText(), parameters, parallelism, originFields);
     for (JsonNode warning : stored.path("warnings")) {
       spec.commandLine()
@@ -92,6 +102,8 @@ public final class SubmitCommand implements Runnable {
               importedRowCounts.putAll(
                   JobImport.importFiles(objects, importOptions.parseImports(), progress)));
     }
+    List<String> changes =
+        isUpdate ? UpdateWait.waitForChanges(client, stored, timeout, progress) : List.of();
     JsonNode status =
         client.waitUntilRunning(
             jobName,
@@ -110,6 +122,7 @@ public final class SubmitCommand implements Runnable {
                           + " starts with "
                           + rowCount
                           + " imported rows."));
+          changes.forEach(output::println);
           output.println("Job " + jobName + " runs with " + status.path("task_count") + " tasks.");
           StatusCommand.printOrigin(status.path("origin"), output);
         });

@@ -103,6 +103,10 @@ final class ViewRows {
     return Arrays.copyOfRange(table.getKeyArray(), start, start + table.getKeyLength(row));
   }
 
+  boolean isErased(int row) {
+    return layout.isErased(table.getWords(), table.getValueOffset(row));
+  }
+
   ReadResult readResult(int row) {
     int start = table.getValueOffset(row);
     long[] words = Arrays.copyOfRange(table.getWords(), start, start + layout.getWidth());

@@ -64,10 +64,18 @@ final class ViewTotals implements Closeable {
 
   /** Prints the rows in the order of their encoded keys, once no thread adds to them. */
   void printRows(PrintWriter output, List<RankingPrinter> rankings) throws IOException {
-    Consumer<List<RowReference>> consumer = new RowPrinter(view, output)::printRows;
-    for (RankingPrinter ranking : rankings) {
-      consumer = ranking.ranksView(view) ? consumer.andThen(ranking::addRows) : consumer;
-    }
+    RowPrinter printer = new RowPrinter(view, output);
+    Consumer<List<RowReference>> consumer =
+        sorted -> {
+          List<RowReference> rows =
+              view.layout().canErase()
+                  ? sorted.stream().filter(each -> !each.rows().isErased(each.row())).toList()
+                  : sorted;
+          printer.printRows(rows);
+          rankings.stream()
+              .filter(each -> each.ranksView(view))
+              .forEach(each -> each.addRows(rows));
+        };
     if (spills.isEmpty()) {
       consumer.accept(sortRows());
     } else {

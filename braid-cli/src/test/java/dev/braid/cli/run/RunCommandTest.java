@@ -62,6 +62,40 @@ class RunCommandTest {
   }
 
   @Test
+  void erasureNeedsNeitherWhereNorValidValuesAndConcernsOnlyItsViews() throws IOException {
+    String job =
+        """
+        CREATE SOURCE s (k VARCHAR NOT NULL, type VARCHAR, n BIGINT, tags ARRAY<VARCHAR>)
+        WITH (bootstrap_servers = '${kafka}', topic = '${topic}');
+        CREATE MATERIALIZED VIEW v WITH (delete_when = 'type = ''erase''') AS
+        SELECT k, SUM(100 / n) AS sum FROM s WHERE type = 'sale' GROUP BY k;
+        CREATE MATERIALIZED VIEW top AS SELECT * FROM v ORDER BY sum DESC LIMIT 1;
+        CREATE MATERIALIZED VIEW tagged WITH (delete_when = 'type = ''erase''') AS
+        SELECT tag FROM s CROSS JOIN UNNEST(tags) AS tag GROUP BY tag;
+        CREATE MATERIALIZED VIEW kept AS SELECT k FROM s GROUP BY k;
+        """;
+    String input =
+        """
+        {"k":"a","type":"sale","n":1,"tags":["x","y"]}
+        {"k":"a","type":"erase","n":0,"tags":["x"]}
+        {"k":"b","type":"sale","n":50}
+        {"k":"a","type":"sale","n":1,"tags":["x"]}
+        {"k":"b","n":1}
+        """;
+
+    assertThat(runJob(job, input)).isZero();
+
+    assertThat(output.toString().replace('"', '\'').lines())
+        .containsExactly(
+            "{'view':'v','k':'b','sum':2,'version':1}",
+            "{'view':'tagged','tag':'y','version':1}",
+            "{'view':'kept','k':'a','version':3}",
+            "{'view':'kept','k':'b','version':2}",
+            "{'view':'top','k':'b','sum':2,'version':1}");
+    assertThat(errors.toString().lines()).containsExactly("rejected 0 of 5 records");
+  }
+
+  @Test
   void byteOrderMarkCrlfBlankLinesAndAMissingFinalNewlineAreAccepted() throws IOException {
     assertThat(runJob("\uFEFF{\"k\":1,\"n\":2}\r\n\r\n \t\n{}\r\n{\"k\":\"1\",\"n\":3}")).isZero();
 

@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
+import static org.apache.kafka.common.config.TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 
@@ -32,6 +33,9 @@ record CleanupSettings(@Nullable WindowPlan window, Config config) {
   /** How long a new topic keeps a window's row after the window has expired. */
   private static final Duration EXPIRED_ROW_RETENTION = Duration.ofDays(7);
 
+  /** Without this limit, Kafka compacts a topic only once half of it is new. */
+  private static final Duration ERASED_ROW_RETENTION = Duration.ofDays(1);
+
   /** Returns the settings of a new topic for a view with {@code window}. */
   static Map<String, String> createDefaults(@Nullable WindowPlan window) {
     if (window == null) {
@@ -45,6 +49,15 @@ record CleanupSettings(@Nullable WindowPlan window, Config config) {
         CLEANUP_POLICY_CONFIG, COMPACT_AND_DELETE,
         RETENTION_MS_CONFIG, retentionMillis,
         RETENTION_BYTES_CONFIG, UNLIMITED);
+  }
+
+  /** Returns the settings of a new topic for a view with {@code delete_when}. */
+  static Map<String, String> createErasureDefaults() {
+    return Map.of(
+        CLEANUP_POLICY_CONFIG,
+        CLEANUP_POLICY_COMPACT,
+        MAX_COMPACTION_LAG_MS_CONFIG,
+        Long.toString(ERASED_ROW_RETENTION.toMillis()));
   }
 
   /** Returns the settings of a new topic for a view with DISTINCT ON. */

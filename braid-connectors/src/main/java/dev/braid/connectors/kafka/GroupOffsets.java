@@ -12,7 +12,7 @@ record GroupOffsets(AdminSession session, JobTopology job) {
       int viewGroup, Map<Integer, Long> offsets, String metadata, boolean areViewsAligned)
       throws TopicException {
     Map<TopicPartition, Long> offsetsByPartition = new HashMap<>();
-    (viewGroup > 0 || areViewsAligned ? offsets : limitToAddedViews(offsets))
+    (viewGroup != job.findPrimaryGroup() || areViewsAligned ? offsets : limitToAddedViews(offsets))
         .forEach(
             (sourceIndex, offset) -> offsetsByPartition.put(getPartition(sourceIndex), offset));
     session.commitOffsets(formatGroupId(viewGroup), offsetsByPartition, metadata);
@@ -33,7 +33,7 @@ record GroupOffsets(AdminSession session, JobTopology job) {
 
   private Map<Integer, Long> limitToAddedViews(Map<Integer, Long> offsets) throws TopicException {
     Map<Integer, Long> lowestOffsets = new HashMap<>(offsets);
-    for (int viewGroup = 1; viewGroup < job.countGroups(); viewGroup++) {
+    for (int viewGroup : job.listActiveGroups().stream().skip(1).toList()) {
       Map<Integer, GroupOffset> committed = readOffsets(viewGroup);
       var startOffsets = job.getGroup(viewGroup).startOffsets();
       lowestOffsets.replaceAll(

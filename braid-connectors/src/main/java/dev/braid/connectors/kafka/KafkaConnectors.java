@@ -120,7 +120,7 @@ public final class KafkaConnectors implements AutoCloseable {
               .submitOperation(() -> input.offsets().requestOffsets(0))
               .thenComposeAsync(offsets -> fetchLastBatch(input, offsets), thread));
     }
-    for (int sink = 0; sink < job.results().size(); sink++) {
+    for (int sink : job.plan().listActiveSinks()) {
       openWriter(job, new TaskId(TaskKind.SINK, sink, 0), Runnable::run, () -> TopicClaim.INITIAL);
     }
   }
@@ -128,7 +128,7 @@ public final class KafkaConnectors implements AutoCloseable {
   /** Lets {@link #probeBrokers} reach the job's Kafka clusters, and sends no request. */
   public void prepareProbes(JobTopology job) {
     getInputClient(job, 0);
-    for (int sink = 0; sink < job.results().size(); sink++) {
+    for (int sink : job.plan().listActiveSinks()) {
       getResultClient(job, sink);
     }
   }

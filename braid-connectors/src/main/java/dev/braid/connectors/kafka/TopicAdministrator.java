@@ -12,6 +12,7 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.SourceLayout;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.repair.TopicSnapshot;
 import java.util.ArrayList;
@@ -80,7 +81,7 @@ public final class TopicAdministrator {
   public TopicAdministrator bindToJob(JobTopology job) {
     TopicAdministrator bound =
         bindToCluster(job.plan().source().bootstrapServers(), job.input().clusterId());
-    for (int sink = 0; sink < job.results().size(); sink++) {
+    for (int sink : job.plan().listActiveSinks()) {
       bound =
           bound.bindToCluster(
               job.plan().sinks().get(sink).bootstrapServers(), job.results().get(sink).clusterId());
@@ -260,6 +261,20 @@ public final class TopicAdministrator {
       throws TopicException {
     return prepareTopic(
         source, CleanupSettings.createDefaults(window), sink, defaultPartitionCount, maxTaskCount);
+  }
+
+  /** Like {@link #prepareResultTopic}, for any aggregating {@code view}. */
+  public ResultTopic prepareViewTopic(
+      SourcePlan source, ViewPlan view, SinkPlan sink, int defaultPartitionCount, int maxTaskCount)
+      throws TopicException {
+    return view.layout().canErase()
+        ? prepareTopic(
+            source,
+            CleanupSettings.createErasureDefaults(),
+            sink,
+            defaultPartitionCount,
+            maxTaskCount)
+        : prepareResultTopic(source, view.window(), sink, defaultPartitionCount, maxTaskCount);
   }
 
   /**
@@ -572,7 +587,7 @@ public final class TopicAdministrator {
 
   /** Returns the consumer group of the sources of {@code viewGroup}. */
   public static String formatGroupId(JobTopology job, int viewGroup) {
-    return formatGroupId(job) + (viewGroup == 0 ? "" : "." + viewGroup);
+    return formatGroupId(job) + (viewGroup == job.findPrimaryGroup() ? "" : "." + viewGroup);
   }
 
   /** Returns the result of {@code query} for each topic. All come from one Kafka cluster. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -27,9 +28,16 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
    * Returns whether the topic, whose partitions have {@code endOffsets}, has never had a record.
    */
   boolean isUnused(List<Long> endOffsets) throws TopicException {
-    return isEmpty(endOffsets)
-        || (isEmpty(endOffsets.subList(1, endOffsets.size()))
-            && runRequest(ReservationMarker::findProducerId).isPresent());
+    List<Integer> partitions =
+        IntStream.range(0, endOffsets.size())
+            .filter(partition -> endOffsets.get(partition) > 0)
+            .boxed()
+            .toList();
+    // Only a topic with a reservation's marker has had sink tasks that write markers without rows.
+    return partitions.isEmpty()
+        || (runRequest(ReservationMarker::findProducerId).isPresent()
+            && (partitions.size() == 1
+                || runRequest(marker -> marker.checkOnlyMarkers(partitions))));
   }
 
   /** Returns the transactional id with which releases up to 0.4.1 reserved the topic. */

@@ -35,7 +35,8 @@ class AddedSinkWriterIT extends SingleBrokerTestBase {
             job.plan(),
             job.input().startOffsets(),
             Map.of(sink.name(), fixture.prepareResultTopic(topic, 1, 1)));
-    PlanChange change = new PlanChange(job.plan().source(), List.of(), List.of(sink));
+    PlanChange change =
+        new PlanChange(job.plan().source(), List.of(), List.of(sink), List.of(), List.of());
     ResultWriter writer = fixture.openWriter(change.applyTo(job, update), 0);
     waitForResult(writer::initialize);
     return writer;

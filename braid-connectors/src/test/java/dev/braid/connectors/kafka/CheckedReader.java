@@ -37,6 +37,14 @@ final class CheckedReader implements AutoCloseable {
             nextOffset, lastBatch.leaderEpoch(), lastBatch, notifications::release);
   }
 
+  /** Opens a reader that verifies {@code laterBatch}, as a backfill does. */
+  CheckedReader(InputPartition partition, long offset, BatchChecksum laterBatch) {
+    this.nextOffset = offset;
+    this.reader =
+        partition.openReader(
+            offset, RecordBatch.UNKNOWN_LEADER_EPOCH, laterBatch, notifications::release);
+  }
+
   BatchChecksum getLastChecksum() {
     return reader.getLastChecksum();
   }

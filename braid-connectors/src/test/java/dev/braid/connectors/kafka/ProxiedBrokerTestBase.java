@@ -11,6 +11,7 @@ import dev.braid.localkafka.LocalKafka;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +31,7 @@ abstract class ProxiedBrokerTestBase {
   @TempDir static Path directory;
   static KafkaFixture fixture;
   static LinkProxy proxy;
+  static Map<String, String> brokerSettings;
 
   final MemoryPool fetchMemory = new MemoryPool(KafkaFixture.FETCH_BUDGET_BYTES);
   final KafkaConnectors worker = new KafkaConnectors(List.of(), fetchMemory);
@@ -42,22 +44,28 @@ abstract class ProxiedBrokerTestBase {
     List<BrokerAddress> addresses = BrokerAddress.allocateLoopback(2);
     BrokerAddress direct = addresses.get(0);
     proxy = new LinkProxy(addresses.get(1).port());
+    KafkaBroker broker = new KafkaBroker(directory, List.of(direct), 0);
+    brokerSettings = createListenerSettings(direct, addresses.get(1), proxy);
+    brokerSettings.put("max.request.partition.size.limit", "50");
+    broker.start(brokerSettings);
+    broker.waitUntilReady();
+    fixture = new KafkaFixture(new LocalKafka(List.of(broker)));
+  }
+
+  /** Returns the settings of a further listener at {@code proxied}, which advertises the proxy. */
+  static Map<String, String> createListenerSettings(
+      BrokerAddress direct, BrokerAddress proxied, LinkProxy proxy) {
     String listeners =
         "PLAINTEXT://%s,CONTROLLER://%s:%d,PROXIED://"
             .formatted(direct.formatHostAndPort(), direct.host(), direct.controllerPort());
-    KafkaBroker broker = new KafkaBroker(directory, List.of(direct), 0);
-    broker.start(
+    return new HashMap<>(
         Map.of(
             "listeners",
-            listeners + addresses.get(1).formatHostAndPort(),
+            listeners + proxied.formatHostAndPort(),
             "advertised.listeners",
             listeners + proxy.getAddress(),
             "listener.security.protocol.map",
-            "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,PROXIED:PLAINTEXT",
-            "max.request.partition.size.limit",
-            "50"));
-    broker.waitUntilReady();
-    fixture = new KafkaFixture(new LocalKafka(List.of(broker)));
+            "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,PROXIED:PLAINTEXT"));
   }
 
   @AfterEach

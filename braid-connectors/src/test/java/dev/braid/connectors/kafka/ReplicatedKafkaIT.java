@@ -92,6 +92,7 @@ class ReplicatedKafkaIT {
     }
   }
 
+  /** In the topic with 32 partitions, only the markers wait for the replicas. */
   @Test
   void writesAndReadsEachTransactionOnceWhileEveryBrokerCrashesInTurn() throws Exception {
     String topic = fixture.createTopic(1);
@@ -103,19 +104,29 @@ class ReplicatedKafkaIT {
         new FutureTask<>(
             () -> commitUntilStopped(fixture.openWriter(job, 0), commitCount, isStopping));
     new Thread(sink).start();
+    String largeTopic = fixture.createTopic(32);
+    ResultWriter largeWriter = fixture.openWriter(fixture.createResultJob(largeTopic, 32, 32), 0);
+    AtomicInteger largeCommitCount = new AtomicInteger();
+    FutureTask<List<String>> largeSink =
+        new FutureTask<>(() -> commitUntilStopped(largeWriter, largeCommitCount, isStopping));
+    new Thread(largeSink).start();
 
     try (CheckedReader reader = new CheckedReader(partition, 0)) {
       for (KafkaBroker broker : fixture.kafka.getBrokers()) {
         waitForCommits(commitCount, sink);
+        waitForCommits(largeCommitCount, largeSink);
         broker.kill();
         waitForCommits(commitCount, sink);
+        waitForCommits(largeCommitCount, largeSink);
         reader.readThrough(retryUntilResult(partition::requestOffsets).stableOffset());
         broker.start();
         broker.waitUntilReady();
       }
       isStopping.set(true);
       List<String> expected = sink.get();
+      List<String> largeExpected = largeSink.get();
 
+      assertThat(fixture.consumeValues(largeTopic, 0)).isEqualTo(largeExpected);
       assertThat(fixture.consumeValues(topic, 0)).isEqualTo(expected);
       assertThat(reader.readThrough(retryUntilResult(partition::requestOffsets).stableOffset()))
           .isEqualTo(expected);

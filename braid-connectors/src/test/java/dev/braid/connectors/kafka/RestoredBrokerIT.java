@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.localkafka.KafkaBroker;
 import java.io.IOException;
@@ -64,6 +65,23 @@ class RestoredBrokerIT extends SingleBrokerTestBase {
     try (CheckedReader reader = new CheckedReader(partition, keptBatch)) {
       assertThat(reader.readThrough(3)).containsExactly("replacement", "new");
     }
+    assertThat(requestStatus(partition, keptBatch)).isEqualTo(BatchStatus.PRESENT);
+    assertThat(requestStatus(partition, lostBatch)).isEqualTo(BatchStatus.REPLACED);
+    assertThat(requestStatus(partition, lostBatch.withLastOffset(0)))
+        .isEqualTo(BatchStatus.INCOMPARABLE);
+    for (long offset : new long[] {3, 100}) {
+      assertThat(requestStatus(partition, lostBatch.withLastOffset(offset)))
+          .isEqualTo(BatchStatus.MISSING);
+      assertThat(requestStatus(partition, keptBatch.withLastOffset(offset)))
+          .isEqualTo(BatchStatus.INCOMPARABLE);
+    }
+    try (CheckedReader backfill = new CheckedReader(partition, 0, lostBatch)) {
+      assertMismatch(waitForPermanentFailure(() -> backfill.readThrough(3)));
+      assertThat(backfill.getValues()).doesNotContain("replacement");
+    }
+    try (CheckedReader backfill = new CheckedReader(partition, 0, keptBatch.withLastOffset(100))) {
+      assertThat(backfill.readThrough(3)).containsExactly("kept", "replacement", "new");
+    }
   }
 
   @Test
@@ -82,6 +100,12 @@ class RestoredBrokerIT extends SingleBrokerTestBase {
     try (CheckedReader reader = new CheckedReader(partition, deletedBatch)) {
       assertThat(reader.readThrough(2)).containsExactly("kept");
     }
+    assertThat(requestStatus(partition, deletedBatch)).isEqualTo(BatchStatus.DELETED);
+  }
+
+  private BatchStatus requestStatus(InputPartition partition, BatchChecksum checksum)
+      throws Exception {
+    return retryUntilResult(callback -> partition.requestBatchStatus(checksum, callback));
   }
 
   private static BatchChecksum readChecksum(InputPartition partition, long offset)

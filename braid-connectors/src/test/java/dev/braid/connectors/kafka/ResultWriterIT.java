@@ -36,7 +36,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultWriterIT extends SingleBrokerTestBase {
 
@@ -194,8 +193,9 @@ class ResultWriterIT extends SingleBrokerTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"20000", "1048588"})
-  void splitsATransactionIntoBatchesThatTheTopicAccepts(String maxBatchBytes) throws Exception {
+  @CsvSource({"20000, 221", "1048588, 5"})
+  void splitsAWriteIntoTransactionsThatTheTopicAccepts(String maxBatchBytes, long markerCount)
+      throws Exception {
     fixture.kafka.createTopic(topic, 1, Map.of("max.message.bytes", maxBatchBytes));
     ResultWriter writer = fixture.openWriter(fixture.createResultJob(topic, 1, 1), 0);
     List<String> values = generateValues("x".repeat(100), 20_000);
@@ -203,7 +203,7 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
     long[] end = commitValues(writer, 0, values);
 
-    assertThat(end).containsExactly(values.size() + 1L);
+    assertThat(end).containsExactly(values.size() + markerCount);
     assertThat(fixture.consumeValues(topic, 0)).isEqualTo(values);
     assertThat(scanValues(writer, start, end)).isEqualTo(values);
   }

@@ -18,6 +18,7 @@ import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.metadata.OwnerMetadata;
+import dev.braid.core.metadata.StoredSink;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.rank.CandidateServer;
@@ -33,10 +34,12 @@ import dev.braid.core.task.TaskContext;
 import dev.braid.state.KeyFilter;
 import dev.braid.state.KeyTime;
 import dev.braid.state.TaskStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +59,15 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final PartialInput partialInput;
   private final RowReceiver partials;
   private final SnapshotBarrier snapshots;
-  private final SinkOutput[] outputs;
-  private final ClaimBarrier[] claimBarriers;
+
+  /** By mark, the indexes of the sinks that the view had at the load, including dropped ones. */
+  private final int[] sinks;
+
+  // These three are parallel, and have one element for each of those sinks that is not dropped.
+  private int[] activeMarks;
+  private SinkOutput[] outputs;
+  private ClaimBarrier[] claimBarriers;
+
   private final LostInputBarrier lostInput;
   private final Checkpointer checkpointer;
   private final PageServer pages;
@@ -118,21 +128,28 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context, store, deltas, slots, snapshots, expiry, this::queueRow, metadata);
     this.partials = partialInput.getReceiver();
     this.completeThrough = partialInput.getCompleteThroughTimes();
-    int[] sinks = OwnedRowLayout.listSinks(plan, view);
+    this.sinks = OwnedRowLayout.listSinks(plan, view);
+    this.activeMarks =
+        IntStream.range(0, sinks.length)
+            .filter(mark -> !plan.sinks().get(sinks[mark]).isDropped())
+            .toArray();
     this.claimBarriers =
-        Arrays.stream(sinks).mapToObj(partialInput::addClaimBarrier).toArray(ClaimBarrier[]::new);
-    this.outputs = new SinkOutput[sinks.length];
-    Arrays.setAll(
-        outputs,
-        mark ->
-            new SinkOutput(
-                context,
-                store,
-                ownedRows,
-                deltas.getAppliedPositions(),
-                sinks[mark],
-                mark,
-                metadata.sinks().stream().skip(mark).findFirst()));
+        Arrays.stream(activeMarks)
+            .mapToObj(mark -> partialInput.addClaimBarrier(sinks[mark]))
+            .toArray(ClaimBarrier[]::new);
+    this.outputs =
+        Arrays.stream(activeMarks)
+            .mapToObj(
+                mark ->
+                    new SinkOutput(
+                        context,
+                        store,
+                        ownedRows,
+                        deltas.getAppliedPositions(),
+                        sinks[mark],
+                        mark,
+                        metadata.sinks().stream().skip(mark).findFirst()))
+            .toArray(SinkOutput[]::new);
     this.lostInput = new LostInputBarrier(context, deltas, outputs, ownedRows);
     this.checkpointer = new Checkpointer(context, store, this);
     this.pages =
@@ -145,9 +162,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             parallelism.countOriginalOwners());
     // No epoch restores a state of an earlier release once the task has a backup.
     if (store.getBackup().getCheckpoint().isEmpty() && !plan.deduplicates()) {
-      for (int mark = 0; mark < sinks.length; mark++) {
-        if (mayTopicsHaveOtherRows() || (hasCheckpoint && mayHaveEarlierTakeover(sinks[mark]))) {
-          outputs[mark].resendAllRows();
+      for (int index = 0; index < outputs.length; index++) {
+        if (mayTopicsHaveOtherRows()
+            || (hasCheckpoint && mayHaveEarlierTakeover(sinks[activeMarks[index]]))) {
+          outputs[index].resendAllRows();
         }
       }
     }
@@ -201,6 +219,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       candidates.discardCandidates();
     }
     partialInput.handlePlacement();
+    closeDroppedOutputs();
     Arrays.stream(outputs).forEach(SinkOutput::adoptCommitInterval);
     if (lacksSinkOutput()) {
       sinkAdditionNanos = Math.min(sinkAdditionNanos, context.getNanos());
@@ -400,7 +419,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   @Override
   public boolean lacksSinkOutput() {
     return OwnedRowLayout.listSinks(context.getTopology().plan(), context.getId().stage()).length
-        > outputs.length;
+        > sinks.length;
   }
 
   @Override
@@ -419,7 +438,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         partialInput.captureStamps(),
         partialInput.captureMarkers(),
         expiry == null ? null : expiry.captureState(),
-        Arrays.stream(outputs).map(SinkOutput::captureState).toList(),
+        captureSinks(),
         expiry == null ? null : expiry.getSplit().captureState());
   }
 
@@ -432,6 +451,36 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     for (SinkOutput output : outputs) {
       output.handleConfirmation();
     }
+  }
+
+  /** The rows keep the marks of a dropped sink, which nothing reads any more. */
+  private void closeDroppedOutputs() {
+    JobPlan plan = context.getTopology().plan();
+    for (int index = outputs.length - 1; index >= 0; index--) {
+      if (plan.sinks().get(sinks[activeMarks[index]]).isDropped()) {
+        removeOutput(index);
+      }
+    }
+  }
+
+  private void removeOutput(int removedIndex) {
+    outputs[removedIndex].close();
+    int[] indexes =
+        IntStream.range(0, outputs.length).filter(index -> index != removedIndex).toArray();
+    activeMarks = Arrays.stream(indexes).map(index -> activeMarks[index]).toArray();
+    claimBarriers =
+        Arrays.stream(indexes).mapToObj(index -> claimBarriers[index]).toArray(ClaimBarrier[]::new);
+    outputs = Arrays.stream(indexes).mapToObj(index -> outputs[index]).toArray(SinkOutput[]::new);
+    lostInput.setOutputs(outputs);
+  }
+
+  private List<StoredSink> captureSinks() {
+    List<StoredSink> stored =
+        new ArrayList<>(Collections.nCopies(sinks.length, StoredSink.DROPPED));
+    for (int index = 0; index < outputs.length; index++) {
+      stored.set(activeMarks[index], outputs[index].captureState());
+    }
+    return List.copyOf(stored);
   }
 
   private boolean permitsReadsOfAllKeys() {

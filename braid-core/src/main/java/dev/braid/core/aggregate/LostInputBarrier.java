@@ -5,8 +5,11 @@ import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.VersionQuery;
 import dev.braid.core.channel.VersionReply;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayList;
@@ -31,7 +34,7 @@ final class LostInputBarrier {
 
   private final TaskContext context;
   private final DeltaReceiver deltas;
-  private final SinkOutput[] outputs;
+  private SinkOutput[] outputs;
   private final OwnedRows ownedRows;
   private long deadlineNanos = Clock.NEVER;
   private boolean hasStartedAfterLoss;
@@ -46,8 +49,13 @@ final class LostInputBarrier {
     this.ownedRows = ownedRows;
   }
 
+  /** Takes the outputs that remain after the drop of a sink. */
+  void setOutputs(SinkOutput[] remainingOutputs) {
+    outputs = remainingOutputs;
+  }
+
   void start() {
-    hasStartedAfterLoss = hasSinkFoundLoss();
+    hasStartedAfterLoss = hasUnlocatedLoss();
   }
 
   /** Must be called once the owner publishes, before each step of its {@link SinkOutput}s. */
@@ -108,14 +116,12 @@ final class LostInputBarrier {
     }
     boolean areChecksPassed =
         Arrays.stream(outputs).allMatch(SinkOutput::areSnapshotsConfirmed)
-            && (deltas.haveAllOwnersPassedVersionCheck() || !hasSink(/* isInOwnGroup= */ true));
+            && (deltas.haveAllOwnersPassedVersionCheck() || !mayHaveOtherEvidence());
     deadlineNanos =
         deltas.mayFollowUncleanElection() && !areChecksPassed
             ? Clock.NEVER
             : Math.min(deadlineNanos, nowNanos + timeoutNanos);
-    // No source reports on the owners of another group, so their sinks get the whole timeout.
-    isComparisonOver =
-        nowNanos >= deadlineNanos || (areChecksPassed && !hasSink(/* isInOwnGroup= */ false));
+    isComparisonOver = nowNanos >= deadlineNanos || areChecksPassed;
     return isComparisonOver ? nowNanos : deadlineNanos;
   }
 
@@ -125,22 +131,33 @@ final class LostInputBarrier {
 
   boolean permitsReads() {
     boolean mayLackEvents = hasStartedAfterLoss || deltas.hasRecoveredAfterLeaderChange();
-    return !mayLackEvents || !(isWaitingForSinks() || hasSinkFoundLoss());
+    return !mayLackEvents || !(isWaitingForSinks() || hasUnlocatedLoss());
   }
 
-  /**
-   * Returns whether the job has a sink whose view shares, or does not share, this owner's sources.
-   */
-  private boolean hasSink(boolean isInOwnGroup) {
+  /** Returns whether the job has a result topic, or views with other sources. */
+  private boolean mayHaveOtherEvidence() {
     JobTopology topology = context.getTopology();
-    int ownGroup = topology.findGroup(context.getId().stage());
-    return topology.plan().sinks().stream()
-        .anyMatch(sink -> (topology.findGroup(sink.view()) == ownGroup) == isInOwnGroup);
+    return !topology.plan().listActiveSinks().isEmpty() || topology.listActiveGroups().size() > 1;
   }
 
-  private boolean hasSinkFoundLoss() {
+  /** A source that knows where its loss begins keeps an owner without those records recovering. */
+  private boolean hasUnlocatedLoss() {
     var losses = context.getPlacement().listInputLosses();
-    return !losses.isEmpty()
-        && losses.stream().anyMatch(loss -> loss.task().kind() == TaskKind.SINK);
+    return !losses.isEmpty() && losses.stream().anyMatch(this::isUnlocated);
+  }
+
+  private boolean isUnlocated(InputLoss loss) {
+    TaskId task = loss.task();
+    if (task.kind() != TaskKind.SOURCE) {
+      return task.kind() == TaskKind.SINK;
+    }
+    TaskId ownSource = deltas.getSender(task.index());
+    if (task.equals(ownSource)) {
+      return BatchChecksum.isMismatch(loss.diagnosis());
+    }
+    // The owner's source has yet to stop, or to report that the loss does not affect it.
+    return loss.diagnosis().isTruncation()
+        && deltas.isAwaitingChecks(task.index())
+        && context.getPlacement().findInputLoss(ownSource).isEmpty();
   }
 }

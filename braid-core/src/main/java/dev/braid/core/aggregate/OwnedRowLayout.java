@@ -3,9 +3,11 @@ package dev.braid.core.aggregate;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.state.table.RowExtension;
 import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row of an owner's table: the view's words, then a mark for each of the view's sinks. A mark
@@ -46,6 +48,21 @@ public record OwnedRowLayout(RowLayout view, int markCount, int addedMarkCount)
     for (int word = view.getWidth(); word < getWidth(); word++) {
       target[targetOffset + word] += source[sourceOffset + word];
     }
+  }
+
+  @Override
+  public boolean canErase() {
+    return view.canErase();
+  }
+
+  @Override
+  public boolean isErased(long[] words, int offset) {
+    return view.isErased(words, offset);
+  }
+
+  @Override
+  public @Nullable RowExtension getExtension() {
+    return view.getExtension();
   }
 
   @Override

@@ -58,7 +58,7 @@ final class OwnedRows implements CandidateServer.Rows {
     this.snapshots = snapshots;
     this.viewWidth = layout.view().getWidth();
     this.rowBuffer = new long[layout.getWidth()];
-    this.deltas = new EntryGroup(viewWidth, layout.getWidth(), layout.view().getBlobCount());
+    this.deltas = new EntryGroup(layout.view(), layout.getWidth());
     this.viewLayout = layout.view();
     this.deduplicates = viewLayout.accumulators().stream().anyMatch(RecordCopy.class::isInstance);
     this.resultBlobs = Blobs.createBlobs(viewLayout.getBlobCount());
@@ -216,6 +216,18 @@ final class OwnedRows implements CandidateServer.Rows {
     return result;
   }
 
+  /** Returns the keys of {@code page} for which a result topic needs a row or a tombstone. */
+  List<byte[]> listResultKeys(RowPage page) {
+    List<byte[]> keys = new ArrayList<>();
+    for (RowPage.Row row : page.rows()) {
+      ReadResult.Status status = completeRow(row.key(), row.words(), row.blobs(), 0).status();
+      if (status == ReadResult.Status.OK || status == ReadResult.Status.ERASED) {
+        keys.add(row.key());
+      }
+    }
+    return keys;
+  }
+
   @Override
   public @Nullable ReadResult loadRow(byte[] key) {
     if (isExpired(key, key.length)) {
@@ -247,6 +259,9 @@ final class OwnedRows implements CandidateServer.Rows {
     if (isExpired(key, key.length)) {
       return ReadResult.EXPIRED;
     }
+    if (viewLayout.isErased(words, 0)) {
+      return ReadResult.ERASED;
+    }
     long completeThroughMillis =
         expiry == null
             ? taskCompleteThroughMillis
@@ -265,7 +280,8 @@ final class OwnedRows implements CandidateServer.Rows {
 
   /**
    * Appends the row's key and value and sets its {@code mark} to {@code clearedValue}, or returns
-   * false while it is not loaded or is withheld. It skips an expired row.
+   * false while it is not loaded or is withheld. It skips an expired row, and an erased one whose
+   * tombstone the sink has confirmed.
    */
   boolean takeRow(int row, int mark, long clearedValue, ByteWriter entries) {
     if (!table.readRow(row, rowBuffer)) {
@@ -284,20 +300,37 @@ final class OwnedRows implements CandidateServer.Rows {
     }
     table.readBlobs(row, blobBuffer);
     computeResult(keyBuffer.getArray(), keyBuffer.size(), rowBuffer, blobBuffer);
+    boolean hasTombstone =
+        viewLayout.isErased(rowBuffer, 0)
+            && Tombstones.isConfirmed(rowBuffer[viewWidth + mark], clearedValue);
+    long newMark = hasTombstone ? clearedValue + Tombstones.MARK_OFFSET : clearedValue;
     // A row may consist of an earlier job's slots alone. A written id has no record left (R17).
-    if (rowBuffer[RowLayout.VERSION] > 0 && !(deduplicates && resultBlobs[0] == null)) {
+    if (rowBuffer[RowLayout.VERSION] > 0
+        && !hasTombstone
+        && !(deduplicates && resultBlobs[0] == null)) {
       EntryCodec.writeEntry(
-          entries, keyBuffer.getArray(), 0, keyBuffer.size(), rowBuffer, 0, viewWidth, resultBlobs);
-    }
-    if (rowBuffer[viewWidth + mark] != clearedValue) {
-      addToMark(
-          mark,
-          clearedValue - rowBuffer[viewWidth + mark],
+          entries,
           keyBuffer.getArray(),
           0,
-          keyBuffer.size());
+          keyBuffer.size(),
+          rowBuffer,
+          0,
+          viewLayout,
+          resultBlobs);
+    }
+    if (rowBuffer[viewWidth + mark] != newMark) {
+      addToMark(row, mark, newMark - rowBuffer[viewWidth + mark]);
     }
     return true;
+  }
+
+  boolean canErase() {
+    return viewLayout.canErase();
+  }
+
+  /** Returns whether the row is loaded and erased. */
+  boolean isErased(int row) {
+    return table.readRow(row, rowBuffer) && viewLayout.isErased(rowBuffer, 0);
   }
 
   /** Returns the end of the row's window, in a view with a retention. */
@@ -332,9 +365,13 @@ final class OwnedRows implements CandidateServer.Rows {
   }
 
   void addToMark(int mark, long amount, byte[] key, int offset, int length) {
+    addToMark(table.acquireRow(key, offset, length), mark, amount);
+  }
+
+  void addToMark(int row, int mark, long amount) {
     Arrays.fill(rowBuffer, 0);
     rowBuffer[viewWidth + mark] = amount;
-    table.mergeRow(key, offset, length, rowBuffer);
+    table.amendRow(row, rowBuffer);
   }
 
   /** Returns the index of {@code mark} in a row's words. */

@@ -260,7 +260,7 @@ final class PartialOutput implements UnconfirmedRows.Table {
           keyBuffer.size(),
           rowBuffer,
           0,
-          layout.view().getWidth(),
+          layout.view(),
           blobBuffer);
     }
     Objects.requireNonNull(unqueuedRows[edge]).roundRows.remove(row);

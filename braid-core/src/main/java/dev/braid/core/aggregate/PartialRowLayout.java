@@ -2,7 +2,9 @@ package dev.braid.core.aggregate;
 
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.state.table.RowExtension;
 import dev.braid.state.table.RowMerger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row of a partial task's table: the view's words, then the {@link ChangeLog} stamp of its last
@@ -38,6 +40,21 @@ public record PartialRowLayout(RowLayout view, int width) implements RowMerger {
     int word = getStampWord();
     target[targetOffset + word] =
         Math.max(target[targetOffset + word], source[sourceOffset + word]);
+  }
+
+  @Override
+  public boolean canErase() {
+    return view.canErase();
+  }
+
+  @Override
+  public boolean isErased(long[] words, int offset) {
+    return view.isErased(words, offset);
+  }
+
+  @Override
+  public @Nullable RowExtension getExtension() {
+    return view.getExtension();
   }
 
   @Override

@@ -100,7 +100,13 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             expiry);
     this.owners = output.getSender();
     this.checkpointer = new Checkpointer(context, store, this);
-    ResidentRowMigration.drainRows(store, layout.view(), 1, this::applyDelta);
+    ResidentRowMigration.drainRows(
+        store,
+        layout.view(),
+        1,
+        (key, offset, length, words, blobs) ->
+            applyDelta(
+                key, offset, length, layout.view().padWords(words), layout.view().padBlobs(blobs)));
     checkRowsFollowReset(store);
   }
 

@@ -12,13 +12,16 @@ final class ResidentRowMigration {
 
   private ResidentRowMigration() {}
 
-  /** Empties the table, whose rows hold {@code valueCount} values of {@code layout} each. */
+  /**
+   * Empties the table, whose rows hold {@code valueCount} values of generation 0 of {@code layout}
+   * each.
+   */
   static void drainRows(
       TaskStore store, RowLayout layout, int valueCount, EntryCodec.EntryConsumer consumer) {
     ResidentTable table = store.getResidentTable();
     ByteWriter key = new ByteWriter();
-    long[] words = new long[valueCount * layout.getWidth()];
-    byte[][] blobs = Blobs.createBlobs(valueCount * layout.getBlobCount());
+    long[] words = new long[valueCount * layout.getWidth(0)];
+    byte[][] blobs = Blobs.createBlobs(valueCount * layout.getBlobCount(0));
     for (int row = 0; row < table.getRowCount(); row++) {
       key.clear();
       table.copyKey(row, key);

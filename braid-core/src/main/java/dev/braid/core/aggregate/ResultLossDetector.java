@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import dev.braid.core.channel.RowStatus;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.metadata.StoredResultState;
@@ -41,7 +42,11 @@ final class ResultLossDetector {
   /** Returns the losses that the operator has yet to accept. */
   List<ResultLoss> listLosses() {
     if (!losses.isEmpty()) {
-      losses = context.getTopology().repairs().listUnacceptedLosses(losses.stream());
+      JobTopology job = context.getTopology();
+      losses =
+          job.repairs()
+              .listUnacceptedLosses(
+                  losses.stream().filter(loss -> !job.plan().sinks().get(loss.sink()).isDropped()));
     }
     return losses;
   }

@@ -82,6 +82,12 @@ final class SinkFill {
     return isFinished() || KeyHash.hashKey(key, offset, length) < position;
   }
 
+  /** Releases the rows of the last page. */
+  void close() {
+    loadingRows.forEach((int row) -> table.unpinRow(row));
+    loadingRows.clear();
+  }
+
   /** Returns whether an earlier epoch may have sent rows that this one has yet to queue. */
   boolean isRepeating() {
     return mayHaveStartedEarlier && !isFinished();
@@ -142,7 +148,7 @@ final class SinkFill {
     read = null;
     position = page.endHash();
     WindowExpiry expiry = ownedRows.getExpiry();
-    for (byte[] key : ownedRows.completePage(page, 0).keys()) {
+    for (byte[] key : ownedRows.listResultKeys(page)) {
       if (expiry != null && expiry.getEndMillis(key, key.length) <= omittedEndMillis) {
         continue;
       }

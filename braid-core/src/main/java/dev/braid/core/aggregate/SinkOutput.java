@@ -93,6 +93,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
   /** Null unless the view deduplicates. */
   private final @Nullable WrittenIds writtenIds;
 
+  /** Null unless the view has {@code delete_when}. */
+  private final @Nullable Tombstones tombstones;
+
+  /** The rows in flight of {@link #writtenIds} or {@link #tombstones}. */
+  private final SentRows sentRows;
+
   /**
    * For each result partition, the earliest window end of the rows that were sent since the last
    * confirmation.
@@ -139,13 +145,21 @@ final class SinkOutput implements UnconfirmedRows.Table {
     this.rows = sender.getRows();
     this.memory = context.openMemoryAccount(MemoryArea.SINKS);
     this.expiry = ownedRows.getExpiry();
-    this.writtenIds = WrittenIds.createIfNeeded(context, store, sender.getEdgeCount());
+    this.sentRows = new SentRows(table, sender.getEdgeCount());
+    this.writtenIds = WrittenIds.createIfNeeded(context, store, sentRows);
+    this.tombstones = ownedRows.canErase() ? new Tombstones(ownedRows, mark, sentRows) : null;
     firstSentEndMillis.defaultReturnValue(Long.MAX_VALUE);
     maxFrameBytes = computeMaxFrameBytes();
     this.progress = new SinkProgress(context, sink, sender);
     this.spilledRows =
         new SpilledRows(
-            store, ownedRows, mark, sender, this::findEdgeIfReached, context.getServices().clock());
+            store,
+            ownedRows,
+            mark,
+            sender,
+            this::findEdgeIfReached,
+            context.getServices().clock(),
+            context.getSettings().spillRowCount());
     adoptCommitInterval();
     this.settledRanges = new SettledRanges[sender.getEdgeCount()];
     Arrays.setAll(settledRanges, edge -> new SettledRanges(OffsetRanges.NONE));
@@ -219,14 +233,17 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   void addChangedRow(int row, byte[] key, int offset, int length) {
     if (rows.isQueued(row)
-        || (writtenIds != null && writtenIds.isInFlight(row))
+        || sentRows.isInFlight(row)
         || (fill != null && !fill.hasReached(key, offset, length))) {
       return;
     }
     recentKeyBytes += length - recentKeyBytes / KEY_SAMPLE_COUNT;
     int edge = findEdge(key, offset, length);
-    if (spillingEdges.get(edge)) {
-      spilledRows.spillRow(edge, key, offset, length);
+    boolean isSpilling = spillingEdges.get(edge);
+    spilledRows.recordChangedRow(
+        edge, isSpilling && readyEdges.get(edge) && rows.countRows(edge) >= spillRowCount);
+    if (isSpilling || (spilledRows.isOverloaded(edge) && !table.isLoaded(row))) {
+      spilledRows.spillRow(edge, row);
       return;
     }
     rows.addRow(edge, row);
@@ -402,6 +419,18 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
   }
 
+  /** Releases all rows and memory of a dropped sink. No other method may be called afterwards. */
+  void close() {
+    spilledRows.close();
+    if (fill != null) {
+      fill.close();
+    }
+    for (int edge = 0; edge < sender.getEdgeCount(); edge++) {
+      rows.discardRows(edge);
+    }
+    memory.close();
+  }
+
   @Override
   public boolean writeRow(int edge, int row, ByteWriter entries) {
     int previousSize = entries.size();
@@ -410,6 +439,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
       int partition = findPartition(edge, row);
       firstSentEndMillis.put(
           partition, Math.min(firstSentEndMillis.get(partition), ownedRows.findEndMillis(row)));
+    }
+    if (tombstones != null && entries.size() > previousSize) {
+      tombstones.recordSentRow(edge, row);
+    }
+    if (isTaken) {
+      spilledRows.recordSentRow(edge);
     }
     if (isTaken && writtenIds != null) {
       writtenIds.recordSentRow(edge, row);
@@ -424,15 +459,16 @@ final class SinkOutput implements UnconfirmedRows.Table {
 
   @Override
   public void handleSubscription(int edge, long coveredStamp) {
-    if (writtenIds != null) {
-      writtenIds.forgetSentRows(edge);
-    }
+    sentRows.forgetRows(edge);
   }
 
   @Override
   public void handleConfirmedFrame(int edge, List<RejectedRow> rejected) {
     if (writtenIds != null) {
       writtenIds.recordConfirmation(edge, rejected);
+    }
+    if (tombstones != null) {
+      tombstones.recordConfirmation(edge, rejected);
     }
     rejectedRows.recordConfirmation(edge, rejected, context.getNanos());
     if (expiry != null) {

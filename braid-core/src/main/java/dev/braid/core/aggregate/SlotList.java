@@ -2,6 +2,7 @@ package dev.braid.core.aggregate;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.state.table.Blobs;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * varint  revision
  * varint  slot count
- * for each slot: varints of the candidate and of jobGeneration * 2^32 + resetCount,
+ * for each slot: varints of layoutGeneration * 2^32 + candidate and of jobGeneration * 2^32 + resetCount,
  *   the words, and the blobs
  * </pre>
  *
@@ -49,7 +50,8 @@ record SlotList(long revision, List<Slot> slots) {
     ByteReader reader = new ByteReader(blob);
     SlotList list = new SlotList(reader.readVarLong(), new ArrayList<>());
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      int candidate = reader.readVarInt();
+      long header = reader.readVarLong();
+      int candidate = (int) header;
       long sender = reader.readVarLong();
       Slot slot =
           new Slot(
@@ -58,8 +60,7 @@ record SlotList(long revision, List<Slot> slots) {
               (int) sender,
               new long[layout.getWidth()],
               Blobs.createBlobs(layout.getBlobCount()));
-      reader.readWords(slot.words(), 0, layout.getWidth());
-      Blobs.readBlobs(reader, slot.blobs());
+      EntryCodec.readValue(reader, layout, header >>> Integer.SIZE, slot.words(), slot.blobs());
       list.slots().add(slot);
     }
     return list;
@@ -81,15 +82,15 @@ record SlotList(long revision, List<Slot> slots) {
     return new SlotList(revision + 1, updated);
   }
 
-  byte[] encodeList() {
+  byte[] encodeList(RowLayout layout) {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(revision);
     writer.writeVarLong(slots.size());
     for (Slot slot : slots) {
-      writer.writeVarLong(slot.candidate());
+      int generation = layout.findLastUsedGeneration(slot.words(), 0, slot.blobs());
+      writer.writeVarLong((long) generation << Integer.SIZE | slot.candidate());
       writer.writeVarLong((long) slot.jobGeneration() << Integer.SIZE | slot.resetCount());
-      writer.writeWords(slot.words(), 0, slot.words().length);
-      Blobs.writeBlobs(slot.blobs(), writer);
+      EntryCodec.writeValue(writer, slot.words(), 0, layout, generation, slot.blobs());
     }
     return writer.toByteArray();
   }

@@ -142,6 +142,14 @@ final class Slots {
     if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
       return Replacement.LOADING;
     }
+    if (layout.isErased(rowBuffer, 0)) {
+      return Replacement.UNCHANGED;
+    }
+    if (layout.isErased(words, 0)) {
+      // The owner's own copy of the erasure may be later than the heads of its barrier (R18).
+      table.mergeRow(key, 0, key.length, Arrays.copyOf(words, zeroDelta.length));
+      return Replacement.REPLACED;
+    }
     SlotList list = SlotList.decodeList(blobBuffer[slotBlobIndex], layout);
     Slot slot = new Slot(candidate, baseSealMillis.length, resetCounts[candidate], words, blobs);
     Slot stored = list.findPredecessor(slot).orElse(null);
@@ -250,7 +258,7 @@ final class Slots {
     }
     SlotList updated = list.withSlot(slot);
     Arrays.fill(blobBuffer, null);
-    blobBuffer[slotBlobIndex] = updated.encodeList();
+    blobBuffer[slotBlobIndex] = updated.encodeList(layout);
     table.mergeBlobs(table.mergeRow(key, 0, key.length, zeroDelta), blobBuffer);
     return updated;
   }
@@ -266,8 +274,8 @@ final class Slots {
   private void convertResidentRow(
       byte[] keyArray, int offset, int length, long[] words, byte[][] blobs) {
     byte[] key = Arrays.copyOfRange(keyArray, offset, offset + length);
-    int width = layout.getWidth();
-    int blobCount = layout.getBlobCount();
+    int width = layout.getWidth(0);
+    int blobCount = layout.getBlobCount(0);
     SlotList list = SlotList.EMPTY;
     for (int candidate = 0; candidate < candidates.size(); candidate++) {
       Slot slot =
@@ -275,8 +283,10 @@ final class Slots {
               candidate,
               /* jobGeneration= */ 0,
               resetCounts[candidate],
-              Arrays.copyOfRange(words, candidate * width, (candidate + 1) * width),
-              Arrays.copyOfRange(blobs, candidate * blobCount, (candidate + 1) * blobCount));
+              layout.padWords(
+                  Arrays.copyOfRange(words, candidate * width, (candidate + 1) * width)),
+              layout.padBlobs(
+                  Arrays.copyOfRange(blobs, candidate * blobCount, (candidate + 1) * blobCount)));
       if (slot.getVersion() > 0 && isCounted(slot, key, key.length)) {
         list = writeSlot(key, list, slot);
       }

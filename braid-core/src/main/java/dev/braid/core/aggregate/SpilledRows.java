@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpilledRows {
   /** A mark counts fewer changes than this. */
-  private static final long MARK_RANGE = 1L << 48;
+  static final long MARK_RANGE = 1L << 48;
 
   /** Limits on rows are meant for keys up to this length. */
   private static final int SHORT_KEY_BYTES = 128;
@@ -56,12 +56,19 @@ final class SpilledRows {
   private final Clock clock;
   private final EdgeSpill[] spills;
 
+  /** During a scan, an edge's load is measured again whenever it has sent this many rows. */
+  private final int sampleRowCount;
+
   /** Pinned rows that the scan has found, and whose current mark is not known yet. */
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
 
   private @Nullable KeyScan scan;
   private long roundNanos;
   private int roundRowCount;
+
+  /** The rows that frames have taken since the round began. */
+  private long roundSentRowCount;
+
   private int rowCountWhileFull;
   private boolean isHeld;
 
@@ -108,6 +115,17 @@ final class SpilledRows {
     /** Whether no scan has passed all rows since the mark generation rose. */
     boolean includesAllRows;
 
+    /** See {@link SpilledRows#isOverloaded}. */
+    boolean isOverloaded;
+
+    /** The edge's changed rows and its sent rows in the current sample of a scan. */
+    long changedRowCount;
+
+    long sentRowCount;
+
+    /** Whether the running scan has lasted for a whole sample. */
+    boolean isScanLong;
+
     boolean hasMarks() {
       return hasNewMarks || captured != null || stored != null || scanned != null;
     }
@@ -119,7 +137,8 @@ final class SpilledRows {
       int mark,
       RowSender sender,
       ToIntFunction<byte[]> edgeFinder,
-      Clock clock) {
+      Clock clock,
+      int sampleRowCount) {
     this.store = store;
     this.table = store.getLazyTable();
     this.ownedRows = ownedRows;
@@ -128,6 +147,7 @@ final class SpilledRows {
     this.rows = sender.getRows();
     this.edgeFinder = edgeFinder;
     this.clock = clock;
+    this.sampleRowCount = sampleRowCount;
     this.spills = new EdgeSpill[sender.getEdgeCount()];
     Arrays.setAll(spills, edge -> new EdgeSpill());
   }
@@ -204,6 +224,16 @@ final class SpilledRows {
     return spills[edge].hasMarks();
   }
 
+  /** Ends the scan, and releases its rows. */
+  void close() {
+    if (scan != null) {
+      scan.close();
+      scan = null;
+    }
+    candidates.forEach(candidate -> table.unpinRow(candidate.row()));
+    candidates.clear();
+  }
+
   long getClearedMark(int edge) {
     return -spills[edge].markGeneration * MARK_RANGE;
   }
@@ -221,13 +251,39 @@ final class SpilledRows {
     spills[edge].includesAllRows = true;
   }
 
-  void spillRow(int edge, byte[] key, int offset, int length) {
-    ownedRows.addToMark(mark, 1, key, offset, length);
+  void spillRow(int edge, int row) {
+    ownedRows.addToMark(row, mark, 1);
     if (!rows.getSpilledEdges().get(edge)) {
       rows.beginSpill(edge);
       spills[edge].firstMarkNanos = clock.getNanos();
     }
     spills[edge].hasNewMarks = true;
+  }
+
+  /**
+   * Returns whether the edge has a backlog while its rows change at over half the rate at which the
+   * sink takes them. Changed rows that need a lookup then join the backlog, because a scan loads
+   * them for a fraction of the cost. See journal/state-beyond-memory.md.
+   */
+  boolean isOverloaded(int edge) {
+    return spills[edge].isOverloaded;
+  }
+
+  /** {@code isOverflow} tells that the row finds the queue full although the sink takes rows. */
+  void recordChangedRow(int edge, boolean isOverflow) {
+    spills[edge].isOverloaded |= isOverflow;
+    spills[edge].changedRowCount++;
+  }
+
+  void recordSentRow(int edge) {
+    roundSentRowCount++;
+    EdgeSpill spill = spills[edge];
+    if (spill.isScanning && ++spill.sentRowCount == sampleRowCount) {
+      spill.isOverloaded = 2 * spill.changedRowCount >= spill.sentRowCount;
+      spill.isScanLong = true;
+      spill.changedRowCount = 0;
+      spill.sentRowCount = 0;
+    }
   }
 
   /** Returns whether rows for {@code readyEdges} can be found only after another checkpoint. */
@@ -298,6 +354,8 @@ final class SpilledRows {
       if (spill.scanned == null) {
         spill.scanned = spill.stored;
         spill.stored = null;
+        spill.changedRowCount = 0;
+        spill.sentRowCount = 0;
       }
       spill.isScanning = spill.scanned != null;
     }
@@ -327,6 +385,8 @@ final class SpilledRows {
         spill.firstMarkNanos = finished.capturedNanos();
         spill.scanPosition = RowPage.START;
         spill.isScanning = false;
+        spill.isOverloaded &= spill.isScanLong && spill.stored != null;
+        spill.isScanLong = false;
         spill.includesAllRows = false;
         spill.scanned = null;
       }
@@ -352,7 +412,8 @@ final class SpilledRows {
         streamScannedEdges().mapToLong(sender::getReadyNanos).min().orElse(roundNanos);
     if (readyNanos > roundNanos) {
       roundNanos = readyNanos;
-      roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum();
+      roundRowCount = candidates.stream().mapToInt(Candidate::weight).sum() + countUnsentRows();
+      roundSentRowCount = 0;
     }
     int previousRowCount = roundRowCount;
     boolean isFull = store.isFull();
@@ -366,27 +427,45 @@ final class SpilledRows {
       int edge = edgeFinder.applyAsInt(key);
       if (edge >= 0 && spills[edge].isScanning) {
         int row = running.acquireRow();
-        table.pinRow(row);
-        candidates.add(
-            new Candidate(edge, row, computeKeyWeight(key.length), running.getPosition()));
+        if (!table.isLoaded(row) || !tryResolveRow(edge, row)) {
+          table.pinRow(row);
+          candidates.add(
+              new Candidate(edge, row, computeKeyWeight(key.length), running.getPosition()));
+        }
       }
     }
     return roundRowCount > previousRowCount;
   }
 
+  /**
+   * Returns how many rows of the last round count toward the next. Each checkpoint copies the keys
+   * of the queue, so a long one gets only half as many rows as the frames have taken. If no frame
+   * has left, the queued rows are withheld or not loaded, and must not stop the scan.
+   */
+  private int countUnsentRows() {
+    int queuedRowCount = streamScannedEdges().map(rows::countQueuedRows).sum();
+    return roundSentRowCount == 0
+        ? 0
+        : (int) Math.max(0, Math.min(queuedRowCount, roundRowCount - roundSentRowCount / 2));
+  }
+
   private void resolveCandidates() {
     for (int remaining = candidates.size(); remaining > 0; remaining--) {
       Candidate candidate = candidates.removeFirst();
-      Boolean isMarked =
-          ownedRows.checkMark(candidate.row(), mark, getClearedMark(candidate.edge()));
-      if (isMarked == null) {
+      if (tryResolveRow(candidate.edge(), candidate.row())) {
+        table.unpinRow(candidate.row());
+      } else {
         candidates.add(candidate);
-        continue;
       }
-      if (isMarked) {
-        rows.addRow(candidate.edge(), candidate.row());
-      }
-      table.unpinRow(candidate.row());
     }
+  }
+
+  /** Queues the row if it is marked. Returns false while it is not loaded. */
+  private boolean tryResolveRow(int edge, int row) {
+    Boolean isMarked = ownedRows.checkMark(row, mark, getClearedMark(edge));
+    if (isMarked != null && isMarked) {
+      rows.addRow(edge, row);
+    }
+    return isMarked != null;
   }
 }

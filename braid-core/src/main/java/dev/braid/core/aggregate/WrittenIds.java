@@ -1,6 +1,5 @@
 package dev.braid.core.aggregate;
 
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.accumulator.RecordCopy;
 import dev.braid.core.channel.RejectedRow;
@@ -10,9 +9,6 @@ import dev.braid.state.Horizon;
 import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +34,8 @@ final class WrittenIds {
   private final int markWord;
   private final long[] confirmation;
   private final byte[][] confirmationBlobs;
-  private final ByteWriter key = new ByteWriter();
+  private final SentRows sentRows;
 
-  /** The rows of each edge's unconfirmed frame, which that edge has pinned. */
-  private final IntArrayList[] sentRows;
-
-  private final BitSet inFlightRows = new BitSet();
   private long horizonMillis = Horizon.NO_TIME;
 
   /** Once the horizon has passed this time, no row is left to expire. */
@@ -52,7 +44,7 @@ final class WrittenIds {
   private int missingCheckpointCount;
 
   private WrittenIds(
-      TaskStore store, Clock clock, OwnedRowLayout layout, RecordCopy copy, int edgeCount) {
+      TaskStore store, Clock clock, OwnedRowLayout layout, RecordCopy copy, SentRows sentRows) {
     this.store = store;
     this.table = store.getLazyTable();
     this.clock = clock;
@@ -63,13 +55,13 @@ final class WrittenIds {
     confirmation[writtenWord] = 1;
     confirmationBlobs = Blobs.createBlobs(layout.getBlobCount());
     confirmationBlobs[0] = RecordCopy.WRITTEN;
-    sentRows = new IntArrayList[edgeCount];
-    Arrays.setAll(sentRows, edge -> new IntArrayList());
+    this.sentRows = sentRows;
     lastWrittenMillis = clock.getWallMillis();
   }
 
   /** Returns null unless the view of the task deduplicates. */
-  static @Nullable WrittenIds createIfNeeded(TaskContext context, TaskStore store, int edgeCount) {
+  static @Nullable WrittenIds createIfNeeded(
+      TaskContext context, TaskStore store, SentRows sentRows) {
     JobPlan plan = context.getTopology().plan();
     int view = context.getId().stage();
     return plan.views()
@@ -82,28 +74,13 @@ final class WrittenIds {
                     context.getServices().clock(),
                     OwnedRowLayout.of(plan, view),
                     copy,
-                    edgeCount))
+                    sentRows))
         .orElse(null);
-  }
-
-  /**
-   * A further copy of such a row must not queue it. The queue would take later scan offsets than
-   * those of the frame, and the confirmation covers that copy anyway.
-   */
-  boolean isInFlight(int row) {
-    return inFlightRows.get(row);
   }
 
   /** Also takes the rows that the frame omits as duplicates, whose values it has yet to discard. */
   void recordSentRow(int edge, int row) {
-    sentRows[edge].add(row);
-    inFlightRows.set(row);
-  }
-
-  /** Declares that the edge's frame was confirmed, or that its rows are queued again. */
-  void forgetSentRows(int edge) {
-    sentRows[edge].forEach(inFlightRows::clear);
-    sentRows[edge].clear();
+    sentRows.addRow(edge, row);
   }
 
   /** Marks the ids of the edge's frame as written, except for {@code rejectedRows}. */
@@ -111,17 +88,15 @@ final class WrittenIds {
     // After a backward step of the clock, its time could already be below the horizon.
     long writtenMillis = Math.max(clock.getWallMillis(), horizonMillis + retentionMillis);
     confirmation[writtenWord + 1] = writtenMillis;
-    for (int index = 0; index < sentRows[edge].size(); index++) {
-      key.clear();
-      table.copyKey(sentRows[edge].getInt(index), key);
-      if (!isRejected(rejectedRows)) {
-        int row = table.mergeRow(key.getArray(), 0, key.size(), confirmation);
-        table.mergeBlobs(row, confirmationBlobs);
-        lastWrittenMillis = Math.max(lastWrittenMillis, writtenMillis);
-        missingCheckpointCount = RETAINED_CHECKPOINT_COUNT;
-      }
-    }
-    forgetSentRows(edge);
+    sentRows.confirmRows(
+        edge,
+        rejectedRows,
+        key -> {
+          int row = table.mergeRow(key.getArray(), 0, key.size(), confirmation);
+          table.mergeBlobs(row, confirmationBlobs);
+          lastWrittenMillis = Math.max(lastWrittenMillis, writtenMillis);
+          missingCheckpointCount = RETAINED_CHECKPOINT_COUNT;
+        });
   }
 
   /**
@@ -153,14 +128,5 @@ final class WrittenIds {
   private long getExpiryTime(long[] words, int offset) {
     boolean isSettled = words[offset + writtenWord] != 0 && words[offset + markWord] == 0;
     return isSettled ? words[offset + writtenWord + 1] : Long.MAX_VALUE;
-  }
-
-  private boolean isRejected(List<RejectedRow> rejectedRows) {
-    for (RejectedRow rejected : rejectedRows) {
-      if (Arrays.equals(rejected.key(), 0, rejected.key().length, key.getArray(), 0, key.size())) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -2,6 +2,8 @@ package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.bytes.FormatException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +19,16 @@ import org.jspecify.annotations.Nullable;
  *     is below {@code retainedCursor}, and otherwise {@link #NO_BACKUP} (R15)
  * @param slotPosition the input of an owner's slots, if it is beyond {@code cursor}. The source
  *     checks it like a cursor (R7)
+ * @param checksum that of the frame that has set {@code cursor}, until the source has answered the
+ *     subscription (R7)
  * @param isRecovering whether the receiver has yet to reach a head of this partition (R7)
  * @param mayBeTruncated whether no source has reported to the receiver since that head that the
  *     cursors exclude a truncation
  * @param isCheckingVersions whether a sink has yet to confirm the receiver's snapshot that began
  *     with {@link RowFrame#needsVersionCheck}
- * @param hasCheckProgress whether that check has advanced since the receiver's previous status
+ * @param isAwaitingChecks whether the receiver has recovered after a leader change, and no source
+ *     has reported {@link TruncationStatus#EXCLUDED} to it since
+ * @param hasCheckProgress whether its own check has advanced since the receiver's previous status
  * @param isRestoring whether the receiver replays from its backup, and so yields to recoveries
  */
 public record DeltaStatus(
@@ -36,9 +42,11 @@ public record DeltaStatus(
     boolean isRecovering,
     boolean mayBeTruncated,
     boolean isCheckingVersions,
+    boolean isAwaitingChecks,
     boolean hasCheckProgress,
     boolean isRestoring,
-    @Nullable InputPosition slotPosition)
+    @Nullable InputPosition slotPosition,
+    @Nullable SourceChecksum checksum)
     implements Payload {
   public static final long NO_BACKUP = -1;
 
@@ -50,6 +58,8 @@ public record DeltaStatus(
   private static final int CHECKING_VERSIONS_FLAG = 4;
   private static final int SLOT_POSITION_FLAG = 8;
   private static final int CHECK_PROGRESS_FLAG = 16;
+  private static final int AWAITING_CHECKS_FLAG = 32;
+  private static final int CHECKSUM_FLAG = 64;
 
   public static DeltaStatus readFrom(ByteReader reader) {
     Subscription subscription = Subscription.readFrom(reader);
@@ -72,9 +82,19 @@ public record DeltaStatus(
         isRecovering,
         mayBeTruncated,
         (flags & CHECKING_VERSIONS_FLAG) != 0,
+        (flags & AWAITING_CHECKS_FLAG) != 0,
         (flags & CHECK_PROGRESS_FLAG) != 0,
         (flags & RESTORING_FLAG) != 0,
-        (flags & SLOT_POSITION_FLAG) != 0 ? InputPosition.readFrom(reader) : null);
+        (flags & SLOT_POSITION_FLAG) != 0 ? readSlotPosition(reader) : null,
+        (flags & CHECKSUM_FLAG) != 0 ? SourceChecksum.readFrom(reader, cursor) : null);
+  }
+
+  private static InputPosition readSlotPosition(ByteReader reader) {
+    List<InputPosition> positions = InputPosition.readList(reader);
+    if (positions.size() != 1) {
+      throw new FormatException("a status has " + positions.size() + " slot positions, expected 1");
+    }
+    return positions.get(0);
   }
 
   /** Returns the end of the input that the receiver's rows may cover. */
@@ -103,12 +123,17 @@ public record DeltaStatus(
             | (hasPendingBackup ? PENDING_BACKUP_FLAG : 0)
             | (isCheckingVersions ? CHECKING_VERSIONS_FLAG : 0)
             | (hasCheckProgress ? CHECK_PROGRESS_FLAG : 0)
+            | (isAwaitingChecks ? AWAITING_CHECKS_FLAG : 0)
+            | (checksum != null ? CHECKSUM_FLAG : 0)
             | (slotPosition != null ? SLOT_POSITION_FLAG : 0));
     if (hasPendingBackup) {
       writer.writeVarLong(pendingBackupCursor);
     }
     if (slotPosition != null) {
-      slotPosition.writeTo(writer);
+      InputPosition.writeList(List.of(slotPosition), writer);
+    }
+    if (checksum != null) {
+      SourceChecksum.writeTo(checksum, cursor, writer);
     }
   }
 }

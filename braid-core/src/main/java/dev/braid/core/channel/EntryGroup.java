@@ -1,6 +1,7 @@
 package dev.braid.core.channel;
 
 import dev.braid.base.bytes.ByteReader;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.state.table.Blobs;
 import java.util.Arrays;
 
@@ -11,16 +12,16 @@ import java.util.Arrays;
 public final class EntryGroup {
   public static final int CAPACITY = 32;
 
-  private final int width;
+  private final RowLayout layout;
   private final int[] keyOffsets = new int[CAPACITY];
   private final int[] keyLengths = new int[CAPACITY];
   private final long[][] values;
   private final byte[][][] blobs = new byte[CAPACITY][][];
 
-  /** Entries have {@code width} words, and {@link #getValue} pads them with zeros. */
-  public EntryGroup(int width, int paddedWidth, int blobCount) {
-    Arrays.setAll(blobs, entry -> Blobs.createBlobs(blobCount));
-    this.width = width;
+  /** Entries are rows of {@code layout}, and {@link #getValue} pads them with zeros. */
+  public EntryGroup(RowLayout layout, int paddedWidth) {
+    Arrays.setAll(blobs, entry -> Blobs.createBlobs(layout.getBlobCount()));
+    this.layout = layout;
     this.values = new long[CAPACITY][paddedWidth];
   }
 
@@ -28,10 +29,11 @@ public final class EntryGroup {
   public int readEntries(ByteReader reader) {
     int entryCount = 0;
     for (; entryCount < CAPACITY && reader.hasRemaining(); entryCount++) {
-      keyLengths[entryCount] = reader.readVarInt();
+      long header = reader.readVarLong();
+      keyLengths[entryCount] = (int) header;
       keyOffsets[entryCount] = reader.skipBytes(keyLengths[entryCount]);
-      reader.readWords(values[entryCount], 0, width);
-      Blobs.readBlobs(reader, blobs[entryCount]);
+      EntryCodec.readValue(
+          reader, layout, header >>> Integer.SIZE, values[entryCount], blobs[entryCount]);
     }
     return entryCount;
   }

@@ -40,7 +40,7 @@ public record Marker(long keyHash, long block) {
         Long.BYTES,
         words,
         0,
-        words.length,
+        layout,
         Blobs.createBlobs(layout.getBlobCount()));
   }
 }

@@ -36,6 +36,8 @@ public enum MessageType {
   VERSION_QUERY(18),
   /** Owner to sink: a {@link VersionReply}. */
   VERSION_REPLY(19),
+  /** A source to another source of its partition: a {@link SiblingReport}. */
+  SIBLING_REPORT(20),
   /** Any event loop to a ranker's loop: the first keys of a ranking. */
   TOP_QUERY(30),
   /** The ranker to the event loop that asked. */

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * </pre>
  */
 public final class PacketFormat {
-  private static final int VERSION = 8;
+  private static final int VERSION = 9;
   private static final int ENTRY_TAG = 0;
 
   private PacketFormat() {}

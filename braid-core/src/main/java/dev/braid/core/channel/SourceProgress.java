@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a source tells all its receivers with each frame.
@@ -25,6 +26,7 @@ import java.util.Map;
  * @param checkProgressCount the number of statuses with {@link DeltaStatus#hasCheckProgress}
  * @param replayNumber zero from the source task, and otherwise the number of the replay task within
  *     the source's epoch
+ * @param checksum covers the records that the frame was derived from
  * @param eventTimes by name of each view with a retention, as of {@code completeThroughOffset}
  */
 public record SourceProgress(
@@ -38,13 +40,15 @@ public record SourceProgress(
     List<TaskId> silentPartialTasks,
     int checkProgressCount,
     int replayNumber,
+    @Nullable SourceChecksum checksum,
     Map<String, EventTime> eventTimes) {
   public static final long UNKNOWN_HEAD = -1;
 
   public static SourceProgress decode(byte[] fields) {
     ByteReader reader = new ByteReader(fields);
+    long head = reader.readSignedVarLong();
     return new SourceProgress(
-        reader.readSignedVarLong(),
+        head,
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarInt(),
@@ -54,6 +58,7 @@ public record SourceProgress(
         FieldCodec.readList(reader, input -> TaskId.unpack(input.readVarInt())),
         reader.readVarInt(),
         reader.readVarInt(),
+        SourceChecksum.readFrom(reader, head),
         readEventTimes(reader));
   }
 
@@ -75,6 +80,7 @@ public record SourceProgress(
         writer, silentPartialTasks, (output, task) -> output.writeVarLong(task.pack()));
     writer.writeVarLong(checkProgressCount);
     writer.writeVarLong(replayNumber);
+    SourceChecksum.writeTo(checksum, head, writer);
     eventTimes.forEach(
         (view, time) -> {
           writer.writeString(view);

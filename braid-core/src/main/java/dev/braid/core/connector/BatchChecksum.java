@@ -4,6 +4,7 @@ import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
+import dev.braid.base.runtime.PermanentFailureException;
 
 /**
  * Identifies a Kafka batch by its content. A Kafka cluster that is restored from an older copy
@@ -36,13 +37,30 @@ public record BatchChecksum(long lastOffset, int leaderEpoch, int crc) {
     return new BatchChecksum(offset, leaderEpoch, crc);
   }
 
-  /** The diagnosis has no leader epoch, so that no later lookup of one clears the stored loss. */
-  public Diagnosis diagnoseMismatch() {
-    return Diagnosis.ofKind(Diagnosis.Kind.DIVERGED)
-        .withLastRead(new LogPosition(lastOffset + 1, RecordBatch.UNKNOWN_LEADER_EPOCH));
+  /** Returns whichever of the two batches ends later. */
+  public BatchChecksum selectLater(BatchChecksum other) {
+    return other.lastOffset >= lastOffset ? other : this;
   }
 
-  /** Returns whether {@code diagnosis} is from {@link #diagnoseMismatch}. */
+  /** Returns the failure of a source that has found this batch {@link BatchStatus#REPLACED}. */
+  public PermanentFailureException createMismatchFailure(String partitionName) {
+    return new PermanentFailureException(
+        ("%s has other records at offset %d than the job has read there, as after a restore of"
+                + " Kafka from an older copy")
+            .formatted(partitionName, lastOffset),
+        diagnoseUnlocatedLoss(lastOffset + 1));
+  }
+
+  /**
+   * Returns the diagnosis of a loss that begins at an unknown offset before {@code endOffset}. It
+   * has no leader epoch, so that no later lookup of one clears the stored loss.
+   */
+  public static Diagnosis diagnoseUnlocatedLoss(long endOffset) {
+    return Diagnosis.ofKind(Diagnosis.Kind.DIVERGED)
+        .withLastRead(new LogPosition(Math.max(1, endOffset), RecordBatch.UNKNOWN_LEADER_EPOCH));
+  }
+
+  /** Returns whether {@code diagnosis} is from {@link #diagnoseUnlocatedLoss}. */
   public static boolean isMismatch(Diagnosis diagnosis) {
     return isMismatch(diagnosis.kind(), diagnosis.lastRead());
   }

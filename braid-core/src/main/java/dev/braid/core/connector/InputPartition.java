@@ -17,8 +17,8 @@ public interface InputPartition {
 
   /**
    * Like {@link #openReader(long, int, Runnable)}. The reader also fails, before it returns any
-   * record, if the partition has another batch in place of {@code lastBatch}, which precedes {@code
-   * offset}. A connector whose leader epochs are never reused ignores it.
+   * record, if the partition has another batch in place of {@code lastBatch}, which may lie before
+   * or after {@code offset}. A connector whose leader epochs are never reused ignores it.
    */
   default RecordReader openReader(
       long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
@@ -42,6 +42,14 @@ public interface InputPartition {
 
   default void requestOffsets(Callback<PartitionOffsets> callback) {
     requestOffsetsAndEpochEnd(RecordBatch.UNKNOWN_LEADER_EPOCH, callback);
+  }
+
+  /**
+   * Compares {@code checksum} with the partition's batch at its last offset. Failures are those of
+   * {@link #requestOffsetsAndEpochEnd}. Only a connector whose readers return checksums is asked.
+   */
+  default void requestBatchStatus(BatchChecksum checksum, Callback<BatchStatus> callback) {
+    throw new UnsupportedOperationException("the readers of this partition return no checksums");
   }
 
   /** Returns the kind of a transient {@code failure} of a request for offsets. */

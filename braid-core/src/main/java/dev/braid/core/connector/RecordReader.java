@@ -20,10 +20,15 @@ public interface RecordReader {
   default void releaseBatch() {}
 
   /**
-   * Returns the checksum of a Kafka batch at or shortly before the end of the last polled batch. A
-   * reader that withholds records may return one beyond it.
+   * Returns the checksum of the last Kafka batch that was fetched together with the last polled
+   * batch. It ends with that batch or beyond it.
    */
   default BatchChecksum getLastChecksum() {
+    return BatchChecksum.NONE;
+  }
+
+  /** Like {@link #getLastChecksum}, for the first Kafka batch with committed records. */
+  default BatchChecksum getFirstChecksum() {
     return BatchChecksum.NONE;
   }
 

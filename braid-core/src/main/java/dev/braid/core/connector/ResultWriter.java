@@ -39,8 +39,9 @@ public interface ResultWriter {
   void initialize(Callback<long[]> callback);
 
   /**
-   * Writes {@code batch} in one transaction. The result is the partitions' end offsets: after every
-   * record of the batch, and not after any later one. After a failure the outcome is unknown.
+   * Writes {@code batch} in one or more transactions, each with the next records of its partitions.
+   * The result is the partitions' end offsets: after every record of the batch, and not after any
+   * later one. After a failure the outcome is unknown.
    */
   void commitBatch(ResultBatch batch, Callback<long[]> callback);
 
@@ -62,6 +63,11 @@ public interface ResultWriter {
   /** Returns the last known limit. A batch with a record above it cannot be committed. */
   default RecordSizeLimit getSizeLimit() {
     return RecordSizeLimit.NONE;
+  }
+
+  /** Estimates how long a batch would now wait for work that the last one has left. */
+  default long estimateWriteDelayNanos() {
+    return 0;
   }
 
   /** Returns why the writer has been unable to commit for some time, if that is so. */

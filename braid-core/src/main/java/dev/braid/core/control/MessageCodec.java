@@ -45,7 +45,7 @@ import java.util.function.Function;
 
 /** The wire format: format version, cluster id, sender address, message type, and the fields. */
 public final class MessageCodec {
-  private static final int FORMAT_VERSION = 9;
+  private static final int FORMAT_VERSION = 10;
 
   /** A message's type on the wire is the index of its format here. */
   private static final List<Format<?>> FORMATS =
@@ -140,6 +140,7 @@ public final class MessageCodec {
                 writer.writeVarLong(request.proposal().source().pack());
                 writer.writeVarLong(request.proposal().epoch());
                 writer.writeVarLong(request.proposal().switchOffset());
+                writer.writeVarLong(request.proposal().switchNumber());
               },
               reader ->
                   new RuleSwitchRequest(
@@ -147,7 +148,8 @@ public final class MessageCodec {
                           reader.readVarInt(),
                           TaskId.unpack(reader.readVarInt()),
                           reader.readVarInt(),
-                          reader.readVarLong()))),
+                          reader.readVarLong(),
+                          reader.readVarInt()))),
           new Format<>(
               StoredChange.class,
               (writer, stored) -> {
@@ -211,6 +213,7 @@ public final class MessageCodec {
 
   private static final int HANDOVER_FLAG = 1;
   private static final int PREPARED_FLAG = 2;
+  private static final int LAYOUT_FLAG = 4;
 
   private MessageCodec() {}
 
@@ -337,12 +340,16 @@ public final class MessageCodec {
     writer.writeVarLong(report.knownSinkCount());
     writer.writeByte(
         (report.needsHandover() ? HANDOVER_FLAG : 0)
-            | (report.preparedOwnerCount() > 0 ? PREPARED_FLAG : 0));
+            | (report.preparedOwnerCount() > 0 ? PREPARED_FLAG : 0)
+            | (report.layoutGeneration() > 0 ? LAYOUT_FLAG : 0));
     if (report.preparedOwnerCount() > 0) {
       writer.writeVarLong(report.preparedOwnerCount());
     }
     report.checkpoints().writeTo(writer);
     ResultLoss.writeList(report.resultLosses(), writer);
+    if (report.layoutGeneration() > 0) {
+      writer.writeVarLong(report.layoutGeneration());
+    }
   }
 
   private static TaskReport readReport(ByteReader reader) {
@@ -370,7 +377,8 @@ public final class MessageCodec {
         (flags & HANDOVER_FLAG) != 0,
         (flags & PREPARED_FLAG) != 0 ? reader.readVarInt() : 0,
         CheckpointRecord.readFrom(reader),
-        ResultLoss.readList(reader));
+        ResultLoss.readList(reader),
+        (flags & LAYOUT_FLAG) != 0 ? reader.readVarInt() : 0);
   }
 
   private static void writeCrash(ByteWriter writer, CrashReport report) {

@@ -21,7 +21,7 @@ public enum StopOutcome {
       case RUNNING, CHECKPOINTING -> stop == null ? PENDING : stop.outcome();
       case CANCELLED -> INCOMPLETE_CHECKPOINTS;
       case CANCELLED_AFTER_CHECKPOINT ->
-          job.getTopology().results().isEmpty() ? COMPLETE : UNDELIVERED_ROWS;
+          job.getTopology().listActiveResults().isEmpty() ? COMPLETE : UNDELIVERED_ROWS;
       case CANCELLED_AFTER_DELIVERY, DELETING -> COMPLETE;
     };
   }

@@ -13,8 +13,9 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
- * Restarts in place the owners whose view has gained a sink. An owner waits only for its sources
- * and its partial tasks, without which its next epoch could not pass the barrier (R7, P3).
+ * Restarts in place the owners whose view has gained a sink, and the owners and partial tasks whose
+ * view has gained aggregates. An owner waits only for its sources and its partial tasks, without
+ * which its next epoch could not pass the barrier (R7, P3).
  */
 final class AddedSinkPlanner {
   private static final int MAX_RESTARTING_OWNER_COUNT = 64;
@@ -39,7 +40,10 @@ final class AddedSinkPlanner {
             .toList();
     for (JobState job : jobs) {
       List<TaskPlacement> owners =
-          requests.stream().filter(owner -> owner.jobId() == job.getId()).toList();
+          requests.stream()
+              .filter(owner -> owner.jobId() == job.getId())
+              .filter(owner -> !job.getTopology().isDropped(owner.task()))
+              .toList();
       if (!owners.isEmpty()) {
         startHandovers(draft, job, owners, dependencies);
       }

@@ -26,6 +26,7 @@ public final class CancelledJobSwitches {
     return switches.offsets().keySet().stream()
         .map(TaskId::unpack)
         .filter(source -> switches.getRules(source).isSwitchPending())
+        .filter(source -> !job.getTopology().isDropped(source))
         .toList();
   }
 

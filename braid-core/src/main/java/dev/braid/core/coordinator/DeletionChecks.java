@@ -61,7 +61,7 @@ final class DeletionChecks {
 
   /** Returns the result so far, and starts an attempt if one is due. */
   Result pollResult(JobState job, long requestId) {
-    if (checker == null || job.getTopology().results().isEmpty()) {
+    if (checker == null || job.getTopology().listActiveResults().isEmpty()) {
       return Result.HAS_ALL_ROWS;
     }
     Stop stop =

@@ -69,7 +69,7 @@ public record DerivedSubmission(
     for (SinkPlan stored : original.plan().sinks()) {
       SinkPlan sink =
           submitted.sinks().stream()
-              .filter(each -> each.name().equals(stored.name()))
+              .filter(each -> !stored.isDropped() && each.name().equals(stored.name()))
               .findFirst()
               .orElse(stored);
       sinks.add(sink.withView(stored.view(), stored.addedLater()));

@@ -29,7 +29,7 @@ final class HealthTracker {
   private final ImpairmentTracker impairments;
   private final Map<Integer, SessionHealth> sessions = new LinkedHashMap<>();
   private final Map<Integer, SessionHealth> recentSessions = new LinkedHashMap<>();
-  private HealthVerdict verdict = new HealthVerdict();
+  private HealthStatus verdict = new HealthStatus();
 
   HealthTracker(Clock clock, BooleanSupplier hasHeadroom) {
     this.clock = clock;
@@ -55,7 +55,7 @@ final class HealthTracker {
     sessions.values().stream()
         .filter(session -> session.isRecent(nowNanos))
         .forEach(session -> recentSessions.put(session.id, session));
-    verdict = new HealthVerdict();
+    verdict = new HealthStatus();
     services.addFindings(verdict, state, recentSessions, nowNanos);
     new SilentLinkGraph(recentSessions, nowNanos).addFindings(verdict, state);
     // The heartbeats of a lossy or starved worker have gaps, so its last one counts at any age.
@@ -67,7 +67,7 @@ final class HealthTracker {
                     && !session.isDraining()
                     && !verdict.excludedSessions().contains(session.id()))) {
       // The tasks would have no better worker to go to.
-      verdict = new HealthVerdict();
+      verdict = new HealthStatus();
     }
   }
 

@@ -77,10 +77,7 @@ final class ImpairmentTracker {
   }
 
   void addFindings(
-      HealthVerdict verdict,
-      ClusterState state,
-      Collection<SessionHealth> sessions,
-      long nowNanos) {
+      HealthStatus verdict, ClusterState state, Collection<SessionHealth> sessions, long nowNanos) {
     long slowCount =
         sessions.stream().map(SessionHealth::getHealth).filter(Symptom::isAnyPresent).count();
     int maxCount =
@@ -139,10 +136,7 @@ final class ImpairmentTracker {
 
   /** Returns whether a worker that is still slow has tasks left to hand over. */
   private boolean advanceReliefs(
-      HealthVerdict verdict,
-      ClusterState state,
-      Collection<SessionHealth> sessions,
-      long nowNanos) {
+      HealthStatus verdict, ClusterState state, Collection<SessionHealth> sessions, long nowNanos) {
     reliefs.keySet().stream()
         .filter(session -> !state.isSessionActive(session))
         .forEach(budget::recordRevocation);

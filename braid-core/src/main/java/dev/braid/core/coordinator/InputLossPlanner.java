@@ -1,8 +1,10 @@
 package dev.braid.core.coordinator;
 
+import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
@@ -17,10 +19,11 @@ final class InputLossPlanner {
     for (JobState job : state.getJobs()) {
       for (InputLoss loss : job.listInputLosses()) {
         TaskReport report = reports.findReport(job.getPlacement(loss.task()));
-        if (loss.task().kind() != TaskKind.SINK
-            && report != null
-            && report.epoch() > loss.epoch()
-            && report.state().isPublishing()) {
+        if (isObsolete(job, loss.task(), loss.diagnosis())
+            || (loss.task().kind() != TaskKind.SINK
+                && report != null
+                && report.epoch() > loss.epoch()
+                && report.state().isPublishing())) {
           draft.putInputLoss(job, loss.task(), null);
         }
       }
@@ -28,9 +31,16 @@ final class InputLossPlanner {
     reports.listInputLossReports(state).forEach(report -> maybeStoreLoss(draft, state, report));
   }
 
+  /** A truncation that a dropped task has found also concerns the rows of the other tasks. */
+  private static boolean isObsolete(JobState job, TaskId task, Diagnosis diagnosis) {
+    return job.getTopology().isDropped(task) && !diagnosis.isTruncation();
+  }
+
   private static void maybeStoreLoss(StateDraft draft, ClusterState state, TaskReport report) {
     JobState job = state.findJob(report.jobId());
     if (job == null
+        || job.getEpoch(report.task()) == 0
+        || isObsolete(job, report.task(), report.diagnosis())
         || job.findInputLoss(report.task())
             .filter(loss -> loss.diagnosis().equals(report.diagnosis()))
             .isPresent()) {

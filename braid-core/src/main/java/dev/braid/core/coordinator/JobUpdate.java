@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request to add views and sinks to {@code job}.
+ * A request to change the plan of {@code job}.
  *
  * @param plan the whole new job file
  * @param startOffsets where added views start, in the order of the sources of {@code job}; empty if
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultsBySink the topic of each added sink, by the sink's name
  * @param recompiledViews see {@link dev.braid.core.job.ViewGroup#recompiledViews}
  * @param file the text of {@code plan}, or null to keep the stored one
+ * @param allowsDrop whether to drop the views and sinks of {@code job} that {@code plan} lacks
  */
 public record JobUpdate(
     JobTopology job,
@@ -25,12 +26,17 @@ public record JobUpdate(
     List<Long> startOffsets,
     Map<String, ResultTopic> resultsBySink,
     List<ViewPlan> recompiledViews,
-    @Nullable JobFile file) {
+    @Nullable JobFile file,
+    boolean allowsDrop) {
   public JobUpdate(
       JobTopology job,
       JobPlan plan,
       List<Long> startOffsets,
       Map<String, ResultTopic> resultsBySink) {
-    this(job, plan, startOffsets, resultsBySink, List.of(), null);
+    this(job, plan, startOffsets, resultsBySink, List.of(), null, false);
+  }
+
+  public JobUpdate withAllowedDrop() {
+    return new JobUpdate(job, plan, startOffsets, resultsBySink, recompiledViews, file, true);
   }
 }

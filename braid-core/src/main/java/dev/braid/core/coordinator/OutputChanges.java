@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The changes of an update that leave all state as it is: a sink's commit interval, and columns
- * that are appended to a view and derive from its stored aggregates.
+ * The changes of an update that keep all tasks and their totals: a sink's commit interval, and
+ * columns that are appended to a view.
  */
 public final class OutputChanges {
   private OutputChanges() {}
@@ -24,7 +24,8 @@ public final class OutputChanges {
   /**
    * Returns {@code job} with those changes of {@code plan}. {@link PlanChange} refuses all others.
    *
-   * @throws OperationException if an appended column needs a count that an import has not supplied
+   * @throws OperationException if an appended column needs a count that an import has not supplied,
+   *     or if aggregates cannot be appended now
    */
   public static JobTopology adoptOutputs(JobTopology job, JobPlan plan) {
     JobPlan stored = job.plan();
@@ -51,12 +52,14 @@ public final class OutputChanges {
         results.set(index, results.get(index).withAppendedColumns(columnCount));
       }
     }
-    return job.withStages(
-        new JobPlan(stored.source(), List.copyOf(views), List.copyOf(sinks))
-            .withRankings(stored.rankings()),
-        job.input().startOffsets(),
-        List.copyOf(results),
-        job.addedGroups());
+    JobTopology changed =
+        job.withStages(
+            new JobPlan(stored.source(), List.copyOf(views), List.copyOf(sinks))
+                .withRankings(stored.rankings()),
+            job.input().startOffsets(),
+            List.copyOf(results),
+            job.addedGroups());
+    return AppendedAggregates.addSwitches(job, changed, plan.source());
   }
 
   static boolean haveSameOutputs(JobPlan first, JobPlan second) {
@@ -65,10 +68,17 @@ public final class OutputChanges {
 
   private static boolean appendsColumns(ViewPlan stored, ViewPlan submitted) {
     int storedCount = stored.outputColumns().size();
+    int generation = stored.layout().getGeneration();
     return submitted.outputColumns().size() > storedCount
-        && submitted
-            .withOutputColumns(submitted.outputColumns().subList(0, storedCount))
-            .equals(stored);
+        && submitted.layout().getGeneration() - generation <= 1
+        && submitted.layout().getGeneration() >= generation
+        && submitted.truncateTo(generation, storedCount).equals(stored);
+  }
+
+  private static List<OutputColumn> listImportedColumns(ViewPlan view) {
+    return view.outputColumns().stream()
+        .filter(column -> view.findGeneration(column) == 0)
+        .toList();
   }
 
   /** An import sets the counter of a nullable sum only to 0 or 1, unless that is a column. */
@@ -79,10 +89,10 @@ public final class OutputChanges {
     Set<Expression.RowValue> known =
         new HashSet<>(
             Set.of(new Expression.RowValue(Expression.RowValue.Part.COUNT, RowLayout.VERSION)));
-    for (OutputColumn column : job.plan().views().get(view).outputColumns()) {
+    for (OutputColumn column : listImportedColumns(job.plan().views().get(view))) {
       known.addAll(ImportedColumns.listInputs(submitted.layout(), column));
     }
-    for (OutputColumn column : submitted.outputColumns()) {
+    for (OutputColumn column : listImportedColumns(submitted)) {
       if (!known.containsAll(ImportedColumns.listInputs(submitted.layout(), column))) {
         throw new OperationException(
             OperationException.Reason.CONFLICT,

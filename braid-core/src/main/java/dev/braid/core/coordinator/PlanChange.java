@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.SourceLayout;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
@@ -14,29 +15,51 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a job file adds to a stored job. Views and sinks are matched by name, so their order in the
- * file is free.
+ * What a job file adds to a stored job, and what it lacks. Views and sinks are matched by name, so
+ * their order in the file is free.
  *
  * @param addedSinks refer to the job's views, followed by {@code addedViews}
+ * @param droppedViews the indexes of the job's active views that the file lacks
+ * @param droppedSinks the same for its sinks
  */
-public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<SinkPlan> addedSinks) {
+public record PlanChange(
+    SourcePlan source,
+    List<ViewPlan> addedViews,
+    List<SinkPlan> addedSinks,
+    List<Integer> droppedViews,
+    List<Integer> droppedSinks) {
   /**
    * Throws {@link OperationException} with the reason if {@code plan} differs by more than
    * additions and {@link KafkaAddresses}.
    */
-  public static PlanChange comparePlans(JobTopology storedJob, JobPlan plan) {
+  public static PlanChange comparePlans(JobTopology job, JobPlan plan) {
+    return comparePlans(job, plan, /* allowsDrop= */ false);
+  }
+
+  /** With {@code allowsDrop}, {@code plan} may also lack views and sinks. */
+  public static PlanChange comparePlans(JobTopology storedJob, JobPlan plan, boolean allowsDrop) {
     JobTopology job = KafkaAddresses.adoptAddresses(storedJob, plan);
     Map<String, ViewPlan> views = new LinkedHashMap<>();
     plan.views().forEach(view -> views.put(view.name(), view));
     List<String> viewNames = new ArrayList<>();
     job.plan().views().forEach(view -> viewNames.add(view.name()));
     checkSource(job, plan.source(), !viewNames.containsAll(views.keySet()));
-    for (ViewPlan view : job.plan().views()) {
-      checkUnchanged(job, "view '" + view.name() + "'", view, views.remove(view.name()));
+    List<Integer> droppedViews = new ArrayList<>();
+    for (int index = 0; index < job.plan().views().size(); index++) {
+      ViewPlan view = job.plan().views().get(index);
+      String subject = "view '" + view.name() + "'";
+      if (view.isDropped()) {
+        checkAbsent(job, subject, views.containsKey(view.name()));
+      } else if (allowsDrop && !views.containsKey(view.name())) {
+        droppedViews.add(index);
+      } else {
+        checkUnchanged(job, subject, view, views.remove(view.name()));
+      }
     }
     viewNames.addAll(views.keySet());
 
@@ -45,14 +68,30 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
       int view = viewNames.indexOf(plan.views().get(sink.view()).name());
       sinks.put(sink.name(), sink.withView(view, view < job.plan().views().size()));
     }
-    for (SinkPlan sink : job.plan().sinks()) {
-      checkUnchanged(
-          job,
-          "sink '" + sink.name() + "'",
-          sink.withView(sink.view(), true),
-          sinks.remove(sink.name()));
+    List<Integer> droppedSinks = new ArrayList<>();
+    for (int index = 0; index < job.plan().sinks().size(); index++) {
+      SinkPlan sink = job.plan().sinks().get(index);
+      String subject = "sink '" + sink.name() + "'";
+      if (sink.isDropped()) {
+        checkAbsent(job, subject, sinks.containsKey(sink.name()));
+      } else if (allowsDrop && !sinks.containsKey(sink.name())) {
+        droppedSinks.add(index);
+      } else {
+        checkUnchanged(job, subject, sink.withView(sink.view(), true), sinks.remove(sink.name()));
+      }
     }
-    return new PlanChange(plan.source(), List.copyOf(views.values()), List.copyOf(sinks.values()));
+    if (plan.deduplicates() != job.plan().deduplicates()) {
+      throw createRefusal(
+          job, "either all its views have DISTINCT ON, including dropped ones, or none has");
+    }
+    checkStageCount(job, "views", viewNames.size());
+    checkStageCount(job, "sinks", job.plan().sinks().size() + sinks.size());
+    return new PlanChange(
+        plan.source(),
+        List.copyOf(views.values()),
+        List.copyOf(sinks.values()),
+        List.copyOf(droppedViews),
+        List.copyOf(droppedSinks));
   }
 
   /** Throws {@link OperationException} unless {@code plan} is that of the cancelled {@code job}. */
@@ -64,15 +103,21 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
   }
 
   public boolean isEmpty() {
-    return addedViews.isEmpty() && addedSinks.isEmpty();
+    return addedViews.isEmpty() && addedSinks.isEmpty() && !hasDrops();
   }
 
-  /** Returns {@code job} with the additions, whose topics {@code update} describes. */
+  public boolean hasDrops() {
+    return !droppedViews.isEmpty() || !droppedSinks.isEmpty();
+  }
+
+  /**
+   * Returns {@code job} with the drops and the additions, whose topics {@code update} describes.
+   */
   public JobTopology applyTo(JobTopology job, JobUpdate update) {
     if (!update.job().input().topicId().equals(job.input().topicId())) {
       throw createRefusal(job, "its input topic was replaced during the update; try again");
     }
-    JobPlan plan = job.plan();
+    JobPlan plan = job.plan().withDrops(droppedViews, droppedSinks);
     // The job may have gained partitions in another order than the update has seen.
     SourceLayout updateLayout =
         SourceLayout.ofStoredRanges(update.job().input().ranges(), update.startOffsets().size());
@@ -89,7 +134,11 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
                         .createLayout()
                         .arrangeValues(updateLayout, update.startOffsets(), 0L),
                     source.strictTypes(),
-                    update.recompiledViews()));
+                    update.recompiledViews(),
+                    IntStream.range(0, plan.views().size())
+                        .filter(view -> plan.views().get(view).isDropped())
+                        .boxed()
+                        .toList()));
     List<ResultTopic> addedResults =
         addedSinks.stream()
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))
@@ -118,8 +167,24 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
           job,
           "its source's format must stay '%s'".formatted(stored.readsAvro() ? "avro" : "json"));
     }
-    for (int index = 0; index < stored.columns().size(); index++) {
-      SourceColumn column = stored.columns().get(index);
+    int columnCount = 0;
+    for (int group = 0; group < job.countGroups(); group++) {
+      List<SourceColumn> columns = job.getGroup(group).source().columns();
+      checkColumns(job, columns, source);
+      columnCount = Math.max(columnCount, columns.size());
+    }
+    if (!addsViews
+        && (source.columns().size() > columnCount
+            || !source.withColumns(stored.columns()).equals(stored))) {
+      throw createRefusal(
+          job,
+          "new source columns, start_from, strict_types and timestamp_unit would apply only to views that are added with them, or columns to an appended aggregate that reads one");
+    }
+  }
+
+  private static void checkColumns(JobTopology job, List<SourceColumn> stored, SourcePlan source) {
+    for (int index = 0; index < stored.size(); index++) {
+      SourceColumn column = stored.get(index);
       if (index >= source.columns().size() || !source.columns().get(index).equals(column)) {
         throw createRefusal(
             job,
@@ -128,23 +193,35 @@ public record PlanChange(SourcePlan source, List<ViewPlan> addedViews, List<Sink
                 + "' was removed, changed or moved, but columns can only be appended");
       }
     }
-    if (!addsViews && !source.equals(stored)) {
+  }
+
+  /** The names of a dropped stage's tasks also name its objects and Kafka transactions. */
+  private static void checkAbsent(JobTopology job, String subject, boolean isSubmitted) {
+    if (isSubmitted) {
+      throw createRefusal(job, subject + " was dropped, and its name cannot be used again");
+    }
+  }
+
+  private static void checkStageCount(JobTopology job, String stageKind, int stageCount) {
+    if (stageCount > TaskId.MAX_STAGE_COUNT) {
       throw createRefusal(
           job,
-          "new source columns, start_from, strict_types and timestamp_unit would apply only to views that are added with them");
+          "it would have %d %s including the dropped ones, but the limit is %d"
+              .formatted(stageCount, stageKind, TaskId.MAX_STAGE_COUNT));
     }
   }
 
   private static <T> void checkUnchanged(
       JobTopology job, String subject, T stored, @Nullable T submitted) {
     if (submitted == null) {
-      throw createRefusal(job, subject + " is missing, and cannot be removed");
+      throw createRefusal(
+          job, subject + " is missing. Only an update with --allow-drop (allow_drop) drops it");
     }
     if (!submitted.equals(stored)) {
       throw createRefusal(
           job,
           subject
-              + " has changed, but a new definition needs a new name. An update can only change commit_interval_ms, and append columns that need no new aggregate");
+              + " has changed, but a new definition needs a new name. An update can only change commit_interval_ms, and append columns to a view");
     }
   }
 

@@ -41,6 +41,8 @@ final class Planner {
   private final JobCleaner cleaner;
   private final StartPlanner starts;
   private final RescalePlanner rescales;
+  private final DropPlanner drops;
+  private final AppendPlanner appends;
   private final WriteScheduler scheduler;
 
   Planner(
@@ -74,6 +76,8 @@ final class Planner {
     cleaner = new JobCleaner(store, clock, onProgress);
     starts = new StartPlanner(store, clock);
     rescales = new RescalePlanner(clock, store, detector, reports, shutdown::isExiting);
+    drops = new DropPlanner(clock, store);
+    appends = new AppendPlanner(clock, reports);
     scheduler = new WriteScheduler(clock, settings);
   }
 
@@ -170,7 +174,9 @@ final class Planner {
     checkpointRecords.editDraft(draft, state);
     starts.editDraft(draft, rank == 0);
     rescales.editDraft(draft, state, rank == 0);
+    drops.editDraft(draft, rank == 0);
     if (rank == 0) {
+      appends.editDraft(draft);
       // Moves are not urgent, and a single planner cannot disagree with another.
       moves.editDraft(
           draft, tasks::listCandidates, health.getImpairedSessions(), health.getStoreCutSessions());

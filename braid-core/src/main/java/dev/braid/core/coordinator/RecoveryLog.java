@@ -97,7 +97,9 @@ final class RecoveryLog {
         continue;
       }
       TaskPlacement old = job.getPlacement(placement.task());
-      if (old.isAssigned() && (placement.epoch() > old.epoch() || !placement.isAssigned())) {
+      if (old.isAssigned()
+          && (placement.epoch() > old.epoch() || !placement.isAssigned())
+          && !job.getTopology().isDropped(old.task())) {
         Origin origin =
             new Origin(old.jobId(), old.session(), classifyCause(old, placement, current));
         lostEpochs.computeIfAbsent(origin, absent -> new ArrayList<>()).add(old);
@@ -190,6 +192,9 @@ final class RecoveryLog {
   }
 
   private boolean hasCompleted(Phase phase, TaskPlacement lostEpoch, JobState job) {
+    if (job.getTopology().isDropped(lostEpoch.task())) {
+      return true;
+    }
     TaskPlacement placement = job.getPlacement(lostEpoch.task());
     TaskReport report = reports.findReport(placement);
     TaskState state = report == null ? TaskState.RESTORING : report.state();

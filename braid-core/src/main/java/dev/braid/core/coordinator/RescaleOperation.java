@@ -90,6 +90,12 @@ final class RescaleOperation implements Operation<JobTopology> {
     if (topology.awaitsStart()) {
       throw createConflict("it has not started yet");
     }
+    if (!topology.listIncompleteSwitches().isEmpty()) {
+      throw createConflict("its appended aggregates have not started yet");
+    }
+    if (topology.plan().hasIncompleteDrop()) {
+      throw createConflict("the drop of a view or sink is not complete yet");
+    }
     if (job.needsFinalCheckpoint()) {
       throw createConflict("it is being cancelled");
     }

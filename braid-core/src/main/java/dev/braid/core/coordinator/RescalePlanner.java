@@ -152,7 +152,7 @@ final class RescalePlanner {
       }
     }
     return progress.independentChildren.size()
-        == topology.plan().views().size() * progress.aggregateCount;
+        == topology.plan().countActiveViews() * progress.aggregateCount;
   }
 
   private boolean pollDeletion(JobTopology topology, Progress progress) {
@@ -199,7 +199,7 @@ final class RescalePlanner {
     List<TaskPlacement> senders = SplitPlanner.listOutdatedSenders(job);
     int taskCount =
         senders.isEmpty()
-            ? topology.plan().views().size() * rescale.parentCount()
+            ? topology.plan().countActiveViews() * rescale.parentCount()
             : rescale.firstEpochs().size();
     (senders.isEmpty() ? streamReadyParents(job) : selectSenders(senders))
         .filter(task -> !task.isMoving() && dependencies.canRestart(task))
@@ -224,7 +224,7 @@ final class RescalePlanner {
     KeyRouter parentRouter = new KeyRouter(topology.deriveParentJob());
     int[] groupCountsByView =
         IntStream.range(0, topology.plan().views().size()).map(view -> 1).toArray();
-    for (int sink = 0; sink < topology.results().size(); sink++) {
+    for (int sink : topology.plan().listActiveSinks()) {
       groupCountsByView[topology.plan().sinks().get(sink).view()] =
           parentRouter.countOwnerGroups(sink);
     }

@@ -34,7 +34,7 @@ final class ServiceReachability {
 
   /** {@code sessions} are those with a recent heartbeat. */
   void addFindings(
-      HealthVerdict verdict,
+      HealthStatus verdict,
       ClusterState state,
       Map<Integer, SessionHealth> sessions,
       long nowNanos) {
@@ -136,7 +136,7 @@ final class ServiceReachability {
 
   /** Takes the sessions that may keep their publishing tasks out of {@code cutOff}. */
   private static void deferRevocations(
-      HealthVerdict verdict, List<Report> storeReports, Set<Integer> cutOff) {
+      HealthStatus verdict, List<Report> storeReports, Set<Integer> cutOff) {
     for (Report report : storeReports) {
       if (report.silence().getSilenceNanos() < SHARED_STORE_CUT_TIMEOUT_NANOS
           && cutOff.remove(report.session().id)) {
@@ -147,7 +147,7 @@ final class ServiceReachability {
 
   /** Revokes those of the {@code cutOff} sessions that have a task which needs {@code service}. */
   private static void revokeDependentSessions(
-      HealthVerdict verdict, ClusterState state, ExternalService service, Set<Integer> cutOff) {
+      HealthStatus verdict, ClusterState state, ExternalService service, Set<Integer> cutOff) {
     if (cutOff.isEmpty()) {
       return;
     }

@@ -67,7 +67,7 @@ final class SilentLinkGraph {
     }
   }
 
-  void addFindings(HealthVerdict verdict, ClusterState state) {
+  void addFindings(HealthStatus verdict, ClusterState state) {
     if (linksBySession.isEmpty()) {
       return;
     }

@@ -186,7 +186,10 @@ final class SubmitOperation implements Operation<JobTopology> {
       boolean hasEnded = other.getDefinition().phase() == Phase.DELETING && other.isFullyStopped();
       for (ResultTopic result : other.getTopology().results()) {
         int sink = topicIds.indexOf(result.topicId());
-        if (sink >= 0 && !hasEnded && other.getId() != job.id()) {
+        if (sink >= 0
+            && !job.plan().sinks().get(sink).isDropped()
+            && !hasEnded
+            && other.getId() != job.id()) {
           throw new OperationException(
               Reason.CONFLICT,
               "result topic %s belongs to job %s"

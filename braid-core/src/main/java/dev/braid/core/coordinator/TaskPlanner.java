@@ -113,7 +113,9 @@ final class TaskPlanner {
     }
   }
 
-  /** Gives stopped tasks their next epoch, and takes those of cancelled jobs off their worker. */
+  /**
+   * Gives stopped tasks their next epoch, and takes cancelled and dropped ones off their worker.
+   */
   private void replaceEndedEpochs(StateDraft draft, Collection<TaskReport> endReports) {
     ClusterState state = draft.getState();
     for (TaskReport report : endReports) {
@@ -125,7 +127,7 @@ final class TaskPlanner {
       if (!placement.isAssigned() || placement.epoch() != report.epoch()) {
         continue;
       }
-      if (!job.isRunning()) {
+      if (!job.isRunning() || job.getTopology().isDropped(report.task())) {
         draft.putTask(placement.permitAttempt().unassignStopped());
       } else if (report.state() == TaskState.STOPPED) {
         draft.putTask(createNextEpoch(placement));

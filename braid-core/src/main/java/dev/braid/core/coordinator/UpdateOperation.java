@@ -2,6 +2,7 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.coordinator.peer.PeerTracker;
 import dev.braid.core.coordinator.report.ReportTable;
+import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
@@ -14,8 +15,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds views and sinks to a running job, and stores new Kafka addresses and {@link OutputChanges}.
- * It succeeds without a write if the job has them already.
+ * Adds and drops views and sinks of a running job, and stores new Kafka addresses and {@link
+ * OutputChanges}. It succeeds without a write if the job has them already.
  */
 final class UpdateOperation implements Operation<JobTopology> {
   private static final long NOT_STORED = -1;
@@ -59,7 +60,7 @@ final class UpdateOperation implements Operation<JobTopology> {
   /** Returns false if {@code job} has the update already. */
   private boolean draftUpdate(JobState job, ClusterState state, StateDraft draft) {
     JobTopology extended = OutputChanges.adoptOutputs(job.getTopology(), update.plan());
-    PlanChange change = PlanChange.comparePlans(extended, update.plan());
+    PlanChange change = PlanChange.comparePlans(extended, update.plan(), update.allowsDrop());
     JobTopology moved =
         KafkaAddresses.adoptAddresses(extended, update.plan()).withRankingsOf(update.plan());
     if (change.isEmpty()
@@ -73,7 +74,8 @@ final class UpdateOperation implements Operation<JobTopology> {
       throw createCancellationError();
     }
     if (!change.isEmpty()) {
-      RescaleOperation.checkNoRescale(moved, "gain views or sinks");
+      RescaleOperation.checkNoRescale(
+          moved, change.hasDrops() ? "drop views or sinks" : "gain views or sinks");
       moved = moved.withRecordedBaseExtent();
     }
     JobOrigin origin = moved.origin();
@@ -85,6 +87,9 @@ final class UpdateOperation implements Operation<JobTopology> {
     }
     JobTopology updated =
         change.applyTo(update.file() == null ? moved : moved.withFile(update.file()), update);
+    if (change.hasDrops()) {
+      checkDrops(job, change, updated);
+    }
     try {
       JobSubmission.checkTaskCount(updated.name(), updated.countTasks());
     } catch (IllegalArgumentException excess) {
@@ -95,6 +100,33 @@ final class UpdateOperation implements Operation<JobTopology> {
     draft.putJob(SubmitOperation.createDefinition(state, updated));
     hasEdited = true;
     return true;
+  }
+
+  private void checkDrops(JobState job, PlanChange change, JobTopology updated) {
+    JobPlan knownPlan = update.job().plan();
+    if (change.droppedViews().stream().anyMatch(view -> view >= knownPlan.views().size())
+        || change.droppedSinks().stream().anyMatch(sink -> sink >= knownPlan.sinks().size())) {
+      throw createDropRefusal("another update has added one of them since the request");
+    }
+    if (updated.awaitsStart()) {
+      throw createDropRefusal("it has not started yet");
+    }
+    for (InputLoss loss : job.listInputLosses()) {
+      if (loss.diagnosis().isTruncation()
+          && updated.isDropped(loss.task())
+          && !job.getTopology().isDropped(loss.task())) {
+        throw createDropRefusal(
+            "%s has found that Kafka lost published events, which may also concern the other views; see `braid repair`"
+                .formatted(updated.getTaskName(loss.task())));
+      }
+    }
+  }
+
+  private OperationException createDropRefusal(String cause) {
+    return new OperationException(
+        OperationException.Reason.CONFLICT,
+        "job '%s' cannot drop the missing views or sinks: %s"
+            .formatted(update.job().name(), cause));
   }
 
   /** A file with an equal plan does not replace one that was stored after the request. */
@@ -116,7 +148,7 @@ final class UpdateOperation implements Operation<JobTopology> {
    */
   private boolean areAddedSinksKnown(JobState job) {
     JobPlan plan = job.getTopology().plan();
-    for (int sink = 0; sink < plan.sinks().size(); sink++) {
+    for (int sink : plan.listActiveSinks()) {
       int view = plan.sinks().get(sink).view();
       if (!plan.sinks().get(sink).addedLater()
           || plan.views().get(view).findExpiringWindow().isEmpty()) {

@@ -1,9 +1,11 @@
 package dev.braid.core.edge;
 
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.metadata.StoredCursors;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A receiver's next offset in each partition: now, and in its checkpoints. The store keeps two
@@ -16,6 +18,7 @@ final class Cursors {
   /** The Kafka leader epoch of the offset before each current cursor. Sources check it. */
   private int[] leaderEpochs;
 
+  private @Nullable SourceChecksum[] checksums;
   private long[] captured;
   private long[] confirmed;
   private long[] retained = new long[0];
@@ -27,6 +30,7 @@ final class Cursors {
   Cursors(StoredCursors stored) {
     long[] restored = stored.offsets().clone();
     leaderEpochs = stored.leaderEpochs().clone();
+    checksums = stored.checksums().clone();
     current = restored.clone();
     captured = restored;
     confirmed = restored;
@@ -43,6 +47,7 @@ final class Cursors {
     current = Arrays.copyOf(current, Math.max(knownCount, startOffsets.size()));
     captured = Arrays.copyOf(captured, current.length);
     leaderEpochs = Arrays.copyOf(leaderEpochs, current.length);
+    checksums = Arrays.copyOf(checksums, current.length);
     for (int partition = knownCount; partition < current.length; partition++) {
       current[partition] = startOffsets.get(partition);
       captured[partition] = current[partition];
@@ -61,6 +66,14 @@ final class Cursors {
 
   int getLeaderEpoch(int partition) {
     return leaderEpochs[partition];
+  }
+
+  @Nullable SourceChecksum getChecksum(int partition) {
+    return checksums[partition];
+  }
+
+  void setChecksum(int partition, SourceChecksum checksum) {
+    checksums[partition] = checksum;
   }
 
   /**
@@ -111,7 +124,8 @@ final class Cursors {
     isAheadOfCaptured = false;
     largestAdvance = 0;
     totalAdvance = 0;
-    return new StoredCursors(captured, leaderEpochs.clone(), completeThroughMillis);
+    return new StoredCursors(
+        captured, leaderEpochs.clone(), completeThroughMillis, checksums.clone());
   }
 
   void confirmCapture() {

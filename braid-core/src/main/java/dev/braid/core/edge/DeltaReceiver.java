@@ -220,7 +220,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   /**
    * Records the input of a partial task's rows. A position stays until the cursor reaches it,
-   * unless a higher one has the same leader epoch, because a truncation can lie between two epochs.
+   * unless a higher one has the same leader epoch and source epoch, because a loss can lie between
+   * two epochs.
    */
   public void recordSlotPositions(List<InputPosition> positions) {
     appliedPositions.recordPositions(positions);
@@ -231,7 +232,9 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
             partition,
             position,
             (known, added) ->
-                added.leaderEpoch() == known.leaderEpoch() && added.offset() > known.offset()
+                added.leaderEpoch() == known.leaderEpoch()
+                        && added.getSourceEpoch() == known.getSourceEpoch()
+                        && added.offset() > known.offset()
                     ? added
                     : known);
       }
@@ -281,6 +284,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
    */
   public boolean haveAllOwnersPassedVersionCheck() {
     return checkProgressCounts.isEmpty();
+  }
+
+  /** See {@link DeltaStatus#isAwaitingChecks}. */
+  public boolean isAwaitingChecks(int partition) {
+    return checkProgressCounts.containsKey(partition);
   }
 
   /** Returns whether that head's topic permits unclean elections. */
@@ -433,6 +441,10 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   /** From now on, asks for checkpoints until both retained ones hold the current cursors. */
   public FinalCheckpoint prepareFinalCheckpoint() {
     isStopping = true;
+    if (!mayCheckpoint()) {
+      // The task has published nothing, and a source that has failed may never serve its replay.
+      return FinalCheckpoint.SAVED;
+    }
     return FinalCheckpoint.of(backupCursors.prepareFinalBackup(), hasPassedBarrier());
   }
 
@@ -504,9 +516,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         isRecovering(partition),
         uncheckedPartitions.get(partition),
         hasRecoveredAfterLeaderChange() && !hasPassedVersionCheck,
+        isAwaitingChecks(partition),
         hasOwnCheckProgress,
         isRecovering(partition) && isRestoring,
-        slotPositions.get(partition));
+        slotPositions.get(partition),
+        subscriptions.isAnswered(partition) ? null : cursors.getChecksum(partition));
   }
 
   /** Only the trimming of output buffers waits for it, except in a stop or before a skip. */
@@ -584,13 +598,17 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
       int frameDeltaCount = deltaApplier.applyEntries(partition, frame.deltas());
       deltaCount += frameDeltaCount;
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
+      if (progress.checksum() != null) {
+        cursors.setChecksum(partition, progress.checksum());
+      }
       if (!slotPositions.isEmpty()) {
         slotPositions.computeIfPresent(
             partition,
             (unused, position) -> position.offset() > frame.toOffset() ? position : null);
       }
       if (!isNotice) {
-        appliedPositions.recordPosition(partition, frame.toOffset(), frame.leaderEpoch());
+        appliedPositions.recordPosition(
+            partition, frame.toOffset(), frame.leaderEpoch(), progress.checksum());
       }
       replayVolume.recordFrame(group, partition, frameDeltaCount);
     }

@@ -327,6 +327,10 @@ public final class RowSender {
           && !table.hasUnqueuedSnapshotRows(edge)) {
         edgesWithSpilledSnapshot.clear(edge);
         snapshotRowCounts[edge] = rows.countQueuedRows(edge);
+        if (!isAwaiting && sentSequences[edge] > 0 && snapshotRowCounts[edge] == 0) {
+          // The confirmed frames have the whole snapshot, and no further frame is due.
+          edgesWithConfirmedSnapshot.set(edge);
+        }
       }
       if (!isAwaiting
           && (sentSequences[edge] == 0

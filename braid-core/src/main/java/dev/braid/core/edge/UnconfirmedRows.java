@@ -271,7 +271,7 @@ public final class UnconfirmedRows {
     }
   }
 
-  int countQueuedRows(int edge) {
+  public int countQueuedRows(int edge) {
     return queued[edge].size();
   }
 
@@ -311,7 +311,7 @@ public final class UnconfirmedRows {
   }
 
   /** Forgets all rows of the edge. */
-  void discardRows(int edge) {
+  public void discardRows(int edge) {
     queued[edge].forEach(chunk -> chunk.rows().forEach(queuedRows::clear));
     visitRows(edge, table::releaseRow);
     queued[edge] = EMPTY;

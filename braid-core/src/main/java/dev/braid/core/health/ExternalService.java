@@ -59,7 +59,7 @@ public record ExternalService(Kind kind, String address) {
   public static List<ExternalService> listKafkaClusters(JobPlan plan) {
     return Stream.concat(
             Stream.of(plan.source().bootstrapServers()),
-            plan.sinks().stream().map(SinkPlan::bootstrapServers))
+            plan.sinks().stream().filter(sink -> !sink.isDropped()).map(SinkPlan::bootstrapServers))
         .map(ExternalService::ofKafka)
         .toList();
   }

@@ -335,8 +335,8 @@ final class LoadedTask {
         topology.inheritsState(id) || hasOnlyNamedCheckpoints(topology, id),
         epoch,
         id.kind() == TaskKind.AGGREGATE ? layout : PartialRowLayout.of(topology.plan(), id.stage()),
-        residentRowCount * layout.view().getWidth(),
-        residentRowCount * layout.view().getBlobCount(),
+        residentRowCount * layout.view().getWidth(0),
+        residentRowCount * layout.view().getBlobCount(0),
         topology.id(),
         new BackupSpecification(
             topology.getBackupPrefix(id),

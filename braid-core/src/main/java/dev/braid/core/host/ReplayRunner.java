@@ -83,6 +83,9 @@ final class ReplayRunner {
     if (context != null) {
       context.setPlacement(placement);
     }
+    if (task != null) {
+      task.handlePlacement();
+    }
   }
 
   /** Must precede {@link Task#start}, so that the source's head covers the replays (R7). */

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param cause why the task ended, or null
  * @param diagnosis has a meaning only in the state {@link TaskState#FAILED}
  * @param knownSinkCount the number of sinks in the task's copy of the job
- * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink
+ * @param needsHandover whether the task publishes, and needs a new epoch to feed an added sink or
+ *     to widen its rows
  * @param preparedOwnerCount the target of the last rescale for whose next step the epoch has been
  *     ready, or 0 (R16). A child then needs none of its parent's objects.
  * @param checkpoints what the cluster state is to record of the task's checkpoints
  * @param resultLosses the losses that an owner has found, and the operator has yet to accept
+ * @param layoutGeneration {@link dev.braid.core.job.JobTopology#getLayoutGeneration} at the start
+ *     of the epoch
  */
 public record TaskReport(
     int jobId,
@@ -32,7 +35,40 @@ public record TaskReport(
     boolean needsHandover,
     int preparedOwnerCount,
     CheckpointRecord checkpoints,
-    List<ResultLoss> resultLosses) {
+    List<ResultLoss> resultLosses,
+    int layoutGeneration) {
+  /** Creates the report of an epoch whose view has no appended aggregates. */
+  public TaskReport(
+      int jobId,
+      TaskId task,
+      int epoch,
+      TaskState state,
+      long restoredBytes,
+      @Nullable String cause,
+      Diagnosis diagnosis,
+      StopProgress stopProgress,
+      int knownSinkCount,
+      boolean needsHandover,
+      int preparedOwnerCount,
+      CheckpointRecord checkpoints,
+      List<ResultLoss> resultLosses) {
+    this(
+        jobId,
+        task,
+        epoch,
+        state,
+        restoredBytes,
+        cause,
+        diagnosis,
+        stopProgress,
+        knownSinkCount,
+        needsHandover,
+        preparedOwnerCount,
+        checkpoints,
+        resultLosses,
+        0);
+  }
+
   public TaskReport(
       int jobId,
       TaskId task,

@@ -67,6 +67,9 @@ final class TaskRunner {
   /** That of the epoch's start, whose number of owners a source or partial task keeps. */
   private final Parallelism parallelism;
 
+  /** That of the epoch's start. A task cannot widen its rows without a new epoch. */
+  private final int layoutGeneration;
+
   private final BackupRequests backupRequests = new BackupRequests();
   private TaskAssignment assignment;
   private JobPlacement placement;
@@ -121,6 +124,7 @@ final class TaskRunner {
         TaskContext.selectEpochTopology(
                 placement.getTopology(), assignment.task(), assignment.epoch())
             .parallelism();
+    this.layoutGeneration = placement.getTopology().getLayoutGeneration(assignment.task());
     this.parentPreload = parallelism.awaitsSplit(assignment.task()) ? createParentPreload() : null;
     sendReport();
   }
@@ -199,6 +203,7 @@ final class TaskRunner {
     boolean hasGainedSink =
         LoadedTask.hasGainedSink(
             assignment.task(), placement.getTopology(), newPlacement.getTopology());
+    boolean hadOutdatedLayout = hasOutdatedLayout();
     assignment = newAssignment;
     placement = newPlacement;
     setStopProgress(stopProgress.withRequestId(assignment.stopRequestId()));
@@ -207,7 +212,11 @@ final class TaskRunner {
     if (!isRestored() && loaded != null && loaded.isOutdated()) {
       // The task would be created with the sink, on a store that was opened without its mark.
       restart(0, "a sink was added");
-    } else if (hasGainedSink && state != TaskState.RESTORING && !hasEnded()) {
+    } else if (hasOutdatedLayout() && !isRestored() && !hasEnded()) {
+      restart(0, "aggregates were appended to its view");
+    } else if ((hasGainedSink || hasOutdatedLayout() != hadOutdatedLayout)
+        && state != TaskState.RESTORING
+        && !hasEnded()) {
       sendReport();
     }
     deadlineNanos = 0;
@@ -329,20 +338,29 @@ final class TaskRunner {
         && Shard.countCoveredReceivers(parallelism, header) == 0;
   }
 
-  /** {@link TaskState#CATCHING_UP} tells the coordinators that the child is ready for the split. */
   private TaskPreloader createParentPreload() {
     return new TaskPreloader(
         environment,
         placement.getTopology(),
-        new PreloadAssignment(
-            assignment.jobId(),
-            parallelism.findCurrentOwner(assignment.task()),
-            /* isStandby= */ false),
-        () -> {
-          if (state == TaskState.RESTORING) {
-            setState(TaskState.CATCHING_UP);
-          }
-        });
+        createParentAssignment(/* isStandby= */ false),
+        this::handleParentPreload);
+  }
+
+  /**
+   * {@link TaskState#CATCHING_UP} tells the coordinators that the child is ready for the split. It
+   * may then wait for minutes, so it lists its parent only as often as a standby does.
+   */
+  private void handleParentPreload() {
+    if (state == TaskState.RESTORING) {
+      setState(TaskState.CATCHING_UP);
+      Objects.requireNonNull(parentPreload)
+          .handleAssignment(createParentAssignment(/* isStandby= */ true));
+    }
+  }
+
+  private PreloadAssignment createParentAssignment(boolean isStandby) {
+    return new PreloadAssignment(
+        assignment.jobId(), parallelism.findCurrentOwner(assignment.task()), isStandby);
   }
 
   private void stepCopy(BaseCopyRunner copy, long nowNanos) {
@@ -602,7 +620,11 @@ final class TaskRunner {
   }
 
   private boolean needsHandover() {
-    return state.isPublishing() && loaded != null && loaded.isOutdated();
+    return state.isPublishing() && loaded != null && (loaded.isOutdated() || hasOutdatedLayout());
+  }
+
+  private boolean hasOutdatedLayout() {
+    return layoutGeneration < placement.getTopology().getLayoutGeneration(assignment.task());
   }
 
   private void updateRescaleProgress(LoadedTask current, Task task) {
@@ -676,7 +698,8 @@ final class TaskRunner {
                 needsHandover(),
                 preparedOwnerCount,
                 reportedCheckpoints,
-                resultLosses));
+                resultLosses,
+                layoutGeneration));
   }
 
   private String getName() {

@@ -32,7 +32,7 @@ public interface JobPlacement {
   default long sumSinkEpochs(int view) {
     JobTopology topology = getTopology();
     long epochSum = 0;
-    for (int sink = 0; sink < topology.results().size(); sink++) {
+    for (int sink : topology.plan().listActiveSinks()) {
       if (topology.plan().sinks().get(sink).view() == view) {
         for (int index = 0; index < topology.results().get(sink).taskCount(); index++) {
           epochSum += getEpoch(new TaskId(TaskKind.SINK, sink, index));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.function.FunctionLibrary;
+import dev.braid.core.plan.DropPhase;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.ViewPlan;
@@ -15,11 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that determines a job's tasks and routing. During the job's life it only gains
  * partitions, views, sinks, repairs and rule switches. A repair may also replace the id of a topic.
+ * A dropped view or sink keeps its index, but has no tasks.
  *
  * @param id unique within the cluster, and never reused
  * @param uniqueName {@code name} with a random suffix, unique among all clusters; it names the
@@ -105,16 +108,81 @@ public record JobTopology(
     return 1 + addedGroups.size();
   }
 
+  /** Returns the groups with a view that is not dropped. The other ones have no sources. */
+  public List<Integer> listActiveGroups() {
+    return IntStream.range(0, countGroups())
+        .filter(group -> findGroupDrop(group) == null)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the first active group, whose sources represent the job's input. */
+  public int findPrimaryGroup() {
+    return listActiveGroups().get(0);
+  }
+
+  /** Returns the topics of the sinks that are not dropped. */
+  public List<ResultTopic> listActiveResults() {
+    return plan.listActiveSinks().stream().map(results::get).toList();
+  }
+
+  /** Returns the phase of the drop of the task's stage, or null if that is not dropped. */
+  public @Nullable DropPhase findDrop(TaskId task) {
+    return switch (task.kind()) {
+      case SOURCE -> findGroupDrop(task.stage());
+      case PARTIAL, AGGREGATE -> plan.views().get(task.stage()).drop();
+      case SINK -> plan.sinks().get(task.stage()).drop();
+    };
+  }
+
+  /** Returns the switches of the active views that have yet to begin in some partition. */
+  public List<AggregateSwitch> listIncompleteSwitches() {
+    return ruleSwitches.aggregateSwitches().stream()
+        .filter(each -> !each.isComplete() && !plan.views().get(each.view()).isDropped())
+        .toList();
+  }
+
+  /** Returns the view of a task other than a source. */
+  public int findView(TaskId task) {
+    return task.kind() == TaskKind.SINK ? plan.sinks().get(task.stage()).view() : task.stage();
+  }
+
+  /** Returns the generation of the layout that an epoch keeps, or 0 for a source. */
+  public int getLayoutGeneration(TaskId task) {
+    return task.kind() == TaskKind.SOURCE
+        ? 0
+        : plan.views().get(findView(task)).layout().getGeneration();
+  }
+
+  public boolean isDropped(TaskId task) {
+    return findDrop(task) != null;
+  }
+
+  private @Nullable DropPhase findGroupDrop(int group) {
+    DropPhase earliest = DropPhase.DROPPED;
+    for (ViewPlan view : listViews(group)) {
+      DropPhase phase = view.drop();
+      if (phase == null) {
+        return null;
+      }
+      earliest = phase.compareTo(earliest) < 0 ? phase : earliest;
+    }
+    return earliest;
+  }
+
   public long countTasks() {
-    return (long) countGroups() * countSources()
+    return (long) listActiveGroups().size() * countSources()
         + countViewAndSinkTasks(plan, parallelism, results);
   }
 
   public static long countViewAndSinkTasks(
       JobPlan plan, Parallelism parallelism, List<ResultTopic> results) {
     long viewTaskCount = (long) parallelism.aggregateCount() + parallelism.partialCount();
-    return plan.views().size() * viewTaskCount
-        + results.stream().mapToLong(ResultTopic::taskCount).sum();
+    return plan.countActiveViews() * viewTaskCount
+        + IntStream.range(0, results.size())
+            .filter(sink -> !plan.sinks().get(sink).isDropped())
+            .mapToLong(sink -> results.get(sink).taskCount())
+            .sum();
   }
 
   public ViewGroup getGroup(int group) {
@@ -173,7 +241,8 @@ public record JobTopology(
             topics,
             List.of())
         .withRepairs(input.topicId(), topics, repairs.selectGroup(group))
-        .withRuleSwitches(ruleSwitches.selectGroup(group));
+        .withRuleSwitches(
+            ruleSwitches.selectGroup(group, selected.firstView(), listViews(group).size()));
   }
 
   public SourceLayout.Location locateSource(int sourceIndex) {
@@ -238,12 +307,7 @@ public record JobTopology(
         addedGroups.stream()
             .map(
                 group ->
-                    new ViewGroup(
-                        group.firstView(),
-                        group.source(),
-                        padOffsets(group.startOffsets(), startOffsets.size()),
-                        group.checksEarlierViews(),
-                        group.recompiledViews()))
+                    group.withStartOffsets(padOffsets(group.startOffsets(), startOffsets.size())))
             .toList();
     JobTopology job = startOffsets.size() > countSources() ? withRecordedBaseExtent() : this;
     return job.withInput(grown).withStages(plan, startOffsets, results, groups);
@@ -311,8 +375,12 @@ public record JobTopology(
 
   /** Rankings have no state, so every submission of the job replaces them. */
   public JobTopology withRankingsOf(JobPlan submitted) {
-    return withStages(
-        plan.withRankings(submitted.rankings()), input.startOffsets(), results, addedGroups);
+    return withPlan(plan.withRankings(submitted.rankings()));
+  }
+
+  /** {@code newPlan} must have the same numbers of views and sinks. */
+  public JobTopology withPlan(JobPlan newPlan) {
+    return withStages(newPlan, input.startOffsets(), results, addedGroups);
   }
 
   public JobTopology withParallelism(Parallelism newParallelism) {
@@ -465,18 +533,25 @@ public record JobTopology(
         null);
   }
 
-  /** Returns all tasks: sources, then each view's partial and aggregate tasks, then sinks. */
+  /**
+   * Returns the active tasks: sources, then each view's partial and aggregate tasks, then sinks.
+   */
   public List<TaskId> listTasks() {
+    return listTasks(null);
+  }
+
+  /** Returns the tasks for which {@link #findDrop} returns {@code drop}. */
+  public List<TaskId> listTasks(@Nullable DropPhase drop) {
     List<TaskId> tasks = new ArrayList<>();
     for (int group = 0; group < countGroups(); group++) {
-      addStage(tasks, TaskKind.SOURCE, group, countSources());
+      addStage(tasks, drop, TaskKind.SOURCE, group, countSources());
     }
     for (int view = 0; view < plan.views().size(); view++) {
-      addStage(tasks, TaskKind.PARTIAL, view, parallelism.partialCount());
-      addStage(tasks, TaskKind.AGGREGATE, view, parallelism.aggregateCount());
+      addStage(tasks, drop, TaskKind.PARTIAL, view, parallelism.partialCount());
+      addStage(tasks, drop, TaskKind.AGGREGATE, view, parallelism.aggregateCount());
     }
     for (int sink = 0; sink < results.size(); sink++) {
-      addStage(tasks, TaskKind.SINK, sink, results.get(sink).taskCount());
+      addStage(tasks, drop, TaskKind.SINK, sink, results.get(sink).taskCount());
     }
     return tasks;
   }
@@ -546,7 +621,11 @@ public record JobTopology(
     return List.copyOf(padded);
   }
 
-  private static void addStage(List<TaskId> tasks, TaskKind kind, int stage, int taskCount) {
+  private void addStage(
+      List<TaskId> tasks, @Nullable DropPhase drop, TaskKind kind, int stage, int taskCount) {
+    if (findDrop(new TaskId(kind, stage, 0)) != drop) {
+      return;
+    }
     for (int index = 0; index < taskCount; index++) {
       tasks.add(new TaskId(kind, stage, index));
     }

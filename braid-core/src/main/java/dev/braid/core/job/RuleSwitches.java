@@ -12,17 +12,20 @@ import java.util.TreeMap;
 
 /**
  * Where the sources that an earlier release created switch to the current input rules. See
- * journal/input-rule-switch.md.
+ * journal/input-rule-switch.md. Appended aggregates begin in the same way.
  *
  * @param offsets the {@link PartitionRules#switchOffset} of each such source, by {@link
  *     TaskId#pack}. Any other source applies the current rules to all offsets.
  * @param formerOffsets the {@link PartitionRules#formerSwitchOffset} of each source that switches
  *     to {@link InputRules#V3_1}
+ * @param aggregateSwitches in the order of their updates
  */
 public record RuleSwitches(
     Map<Integer, Long> offsets,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Long> formerOffsets) {
+        Map<Integer, Long> formerOffsets,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<AggregateSwitch> aggregateSwitches) {
   public static final RuleSwitches NONE = new RuleSwitches(Map.of());
 
   /** Sorts the maps, so that equal values have the same stored form. */
@@ -32,7 +35,7 @@ public record RuleSwitches(
   }
 
   public RuleSwitches(Map<Integer, Long> offsets) {
-    this(offsets, Map.of());
+    this(offsets, Map.of(), List.of());
   }
 
   /** Returns a pending switch for each source of a job. */
@@ -49,7 +52,11 @@ public record RuleSwitches(
   /** Only {@link PartitionRules#of} also knows whether the source's switch is that to V3_1. */
   public PartitionRules getRules(TaskId source) {
     return new PartitionRules(
-        offsets.getOrDefault(source.pack(), 0L), InputRules.V1, InputRules.V2, 0);
+        offsets.getOrDefault(source.pack(), 0L),
+        InputRules.V1,
+        InputRules.V2,
+        0,
+        AggregateStarts.NONE);
   }
 
   /**
@@ -74,18 +81,29 @@ public record RuleSwitches(
         offsets.put(source, PartitionRules.PENDING_OFFSET);
       }
     }
-    return job.withRuleSwitches(new RuleSwitches(offsets, formerOffsets));
+    return job.withRuleSwitches(
+        new RuleSwitches(offsets, formerOffsets, job.ruleSwitches().aggregateSwitches));
   }
 
   public RuleSwitches withSwitches(List<SwitchProposal> proposals) {
     Map<Integer, Long> updated = new TreeMap<>(offsets);
     proposals.forEach(proposal -> updated.put(proposal.source().pack(), proposal.switchOffset()));
-    return new RuleSwitches(updated, formerOffsets);
+    return new RuleSwitches(updated, formerOffsets, aggregateSwitches);
+  }
+
+  public RuleSwitches withAggregateSwitches(List<AggregateSwitch> newSwitches) {
+    return new RuleSwitches(offsets, formerOffsets, List.copyOf(newSwitches));
   }
 
   /** Returns the switches of one group's sources, as those of group 0. */
-  RuleSwitches selectGroup(int group) {
-    return new RuleSwitches(selectOffsets(offsets, group), selectOffsets(formerOffsets, group));
+  RuleSwitches selectGroup(int group, int firstView, int viewCount) {
+    return new RuleSwitches(
+        selectOffsets(offsets, group),
+        selectOffsets(formerOffsets, group),
+        aggregateSwitches.stream()
+            .filter(each -> each.view() >= firstView && each.view() < firstView + viewCount)
+            .map(each -> each.withView(each.view() - firstView))
+            .toList());
   }
 
   private static Map<Integer, Long> selectOffsets(Map<Integer, Long> offsets, int group) {

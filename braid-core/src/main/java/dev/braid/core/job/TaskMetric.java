@@ -61,7 +61,10 @@ public enum TaskMetric {
   RESTORED_BYTES(true, "Bytes read from the object store to restore this epoch."),
   POSITION_TIME_MILLIS(false, "Wall time at which the source's position was measured."),
   INHERITED_BYTES(
-      false, "Size of the parent's runs that the task has yet to rewrite after a rescale.");
+      false, "Size of the parent's runs that the task has yet to rewrite after a rescale."),
+  FRAME_WAIT_MICROS(true, "Time for which the first frame of each transaction has waited for it."),
+  COMMIT_MICROS(true, "Time from the start of each transaction until its rows were readable."),
+  SLOW_COMMITS(true, "Transactions for which that took over 250 ms.");
 
   private final boolean isCounter;
   private final String description;

@@ -5,6 +5,7 @@ import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Views that entered a job together, and the source tasks that serve only them. So a later view
@@ -18,36 +19,50 @@ import java.util.Objects;
  *     before version 6.
  * @param recompiledViews the earlier views whose plan in a new job differs from the stored one,
  *     because of their dialect. The check uses these plans.
+ * @param uncheckedViews the indexes of the earlier views that were dropped before the group was
+ *     added
  */
 public record ViewGroup(
     int firstView,
     SourcePlan source,
     List<Long> startOffsets,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksEarlierViews,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> recompiledViews) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> recompiledViews,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> uncheckedViews) {
   public ViewGroup {
     recompiledViews = Objects.requireNonNullElse(recompiledViews, List.of());
+    uncheckedViews = Objects.requireNonNullElse(uncheckedViews, List.of());
   }
 
   public ViewGroup(
       int firstView, SourcePlan source, List<Long> startOffsets, boolean checksEarlierViews) {
-    this(firstView, source, startOffsets, checksEarlierViews, List.of());
+    this(firstView, source, startOffsets, checksEarlierViews, List.of(), List.of());
   }
 
   public ViewGroup withSource(SourcePlan newSource) {
-    return new ViewGroup(firstView, newSource, startOffsets, checksEarlierViews, recompiledViews);
+    return new ViewGroup(
+        firstView, newSource, startOffsets, checksEarlierViews, recompiledViews, uncheckedViews);
   }
 
-  /** Returns the plans that this group's sources check, given all {@code jobViews}. */
+  ViewGroup withStartOffsets(List<Long> newOffsets) {
+    return new ViewGroup(
+        firstView, source, newOffsets, checksEarlierViews, recompiledViews, uncheckedViews);
+  }
+
+  /**
+   * Returns the plans that this group's sources check, given all {@code jobViews}. These sources
+   * have no start offsets of appended aggregates, so they omit those.
+   */
   List<ViewPlan> listCheckedViews(List<ViewPlan> jobViews) {
-    return jobViews.stream()
-        .limit(checksEarlierViews ? firstView : 0)
+    return IntStream.range(0, checksEarlierViews ? firstView : 0)
+        .filter(view -> !uncheckedViews.contains(view))
+        .mapToObj(jobViews::get)
         .map(
             stored ->
                 recompiledViews.stream()
                     .filter(view -> view.name().equals(stored.name()))
                     .findFirst()
-                    .orElse(stored))
+                    .orElse(stored.selectAggregates(0)))
         .toList();
   }
 }

@@ -3,6 +3,7 @@ package dev.braid.core.metadata;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.routing.Shard;
 import java.util.ArrayList;
@@ -31,7 +32,10 @@ public final class ChildMetadata {
     for (int sink = 0;
         sink < job.results().size() && sinks.size() < parent.sinks().size();
         sink++) {
-      if (job.plan().sinks().get(sink).view() == child.stage()) {
+      SinkPlan plan = job.plan().sinks().get(sink);
+      if (plan.view() == child.stage() && plan.isDropped()) {
+        sinks.add(StoredSink.DROPPED);
+      } else if (plan.view() == child.stage()) {
         StoredSink stored = parent.sinks().get(sinks.size());
         List<TaskId> parentEdges = new KeyRouter(parentJob).listSinkTasks(sink, parentId);
         sinks.add(

@@ -74,6 +74,7 @@ final class LegacyMetadataReader {
         leaderEpochs,
         version >= 5 ? reader.readVarInt() : RecordBatch.UNKNOWN_LEADER_EPOCH,
         BatchChecksum.NONE,
+        List.of(),
         clocks);
   }
 

@@ -12,7 +12,7 @@ import dev.braid.core.job.TaskId;
  */
 public final class MetadataCodec {
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final int FORMAT_VERSION = 9;
+  private static final int FORMAT_VERSION = 10;
 
   private MetadataCodec() {}
 

@@ -15,6 +15,8 @@ import java.util.List;
  * @param checkedLeaderEpoch the leader epoch that the source has checked for a truncation, or
  *     {@link RecordBatch#UNKNOWN_LEADER_EPOCH}
  * @param lastBatch a Kafka batch shortly before the position, or {@link BatchChecksum#NONE}
+ * @param firstBatches an early Kafka batch of each of the last leader epochs that the source has
+ *     read
  * @param clocks one for each view of the source's group that has a retention
  */
 public record SourceMetadata(
@@ -24,6 +26,7 @@ public record SourceMetadata(
     StoredLeaderEpochs leaderEpochs,
     int checkedLeaderEpoch,
     BatchChecksum lastBatch,
+    List<BatchChecksum> firstBatches,
     List<StoredClock> clocks)
     implements TaskMetadata {
   /** {@code group} is the result of {@link JobTopology#selectGroup}. */
@@ -39,6 +42,7 @@ public record SourceMetadata(
         StoredLeaderEpochs.EMPTY,
         RecordBatch.UNKNOWN_LEADER_EPOCH,
         BatchChecksum.NONE,
+        List.of(),
         Collections.nCopies(countClocks(group), StoredClock.INITIAL));
   }
 
@@ -58,6 +62,11 @@ public record SourceMetadata(
         sections
             .readOptionalSection(Section.LAST_BATCH, BatchChecksum::readFrom)
             .orElse(BatchChecksum.NONE),
+        sections
+            .readOptionalSection(
+                Section.FIRST_BATCHES,
+                reader -> FieldCodec.readList(reader, BatchChecksum::readFrom))
+            .orElse(List.of()),
         sections.readSection(
             Section.PARTITION_CLOCKS,
             reader -> FieldCodec.readList(reader, StoredClock::readFrom)));
@@ -72,6 +81,12 @@ public record SourceMetadata(
         Section.CHECKED_LEADER_EPOCH, writer -> writer.writeInt(checkedLeaderEpoch));
     if (!lastBatch.isNone()) {
       sections.writeSection(Section.LAST_BATCH, lastBatch::writeTo);
+    }
+    if (!firstBatches.isEmpty()) {
+      sections.writeSection(
+          Section.FIRST_BATCHES,
+          writer ->
+              FieldCodec.writeList(writer, firstBatches, (target, batch) -> batch.writeTo(target)));
     }
     sections.writeSection(
         Section.PARTITION_CLOCKS,

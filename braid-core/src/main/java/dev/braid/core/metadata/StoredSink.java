@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param fill null unless the sink was added later
  */
 public record StoredSink(List<StoredSinkEdge> edges, @Nullable Fill fill) {
+  /** Keeps the position of a dropped sink in {@link OwnerMetadata#sinks}. */
+  public static final StoredSink DROPPED = new StoredSink(List.of(), null);
+
   /**
    * The progress of passing the existing rows to an added sink.
    *

@@ -99,6 +99,7 @@ public final class BaseMetadata {
         source.leaderEpochs(),
         source.checkedLeaderEpoch(),
         source.lastBatch(),
+        source.firstBatches(),
         source.clocks());
   }
 
@@ -182,7 +183,9 @@ public final class BaseMetadata {
     for (int index = 0; index < job.results().size(); index++) {
       SinkPlan sink = job.plan().sinks().get(index);
       ResultTopic topic = job.results().get(index);
-      if (sink.view() == task.stage()) {
+      if (sink.view() == task.stage() && sink.isDropped()) {
+        sinks.add(StoredSink.DROPPED);
+      } else if (sink.view() == task.stage()) {
         sinks.add(
             new StoredSink(
                 router.listSinkTasks(index, task).stream()

@@ -28,7 +28,7 @@ public final class NeededOffsets {
     return IntStream.range(0, job.countSources())
         .mapToObj(
             index ->
-                IntStream.range(0, job.countGroups())
+                job.listActiveGroups().stream()
                     .mapToLong(
                         group ->
                             JobOffsets.toKafkaOffset(

@@ -144,6 +144,7 @@ final class ClusterLoad {
   private static int countGroups(JobTopology job, TaskId task) {
     return IntStream.range(0, task.kind() == TaskKind.AGGREGATE ? job.results().size() : 0)
         .filter(sink -> job.plan().sinks().get(sink).view() == task.stage())
+        .filter(sink -> !job.plan().sinks().get(sink).isDropped())
         .map(new KeyRouter(job)::countOwnerGroups)
         .findFirst()
         .orElse(1);

@@ -2,7 +2,9 @@ package dev.braid.core.placement;
 
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.DropPhase;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -147,10 +149,15 @@ public final class ClusterState {
     return job == null ? null : job.getPlacement(TaskId.unpack((int) key));
   }
 
-  /** Returns the tasks of all jobs that have ever been placed. */
+  /** Returns the tasks of all jobs that have ever been placed, including dropped ones. */
   public List<TaskPlacement> listPlacements() {
     return jobs.values().stream()
-        .flatMap(job -> job.listPlacements().stream())
+        .flatMap(
+            job ->
+                Stream.concat(
+                    job.listPlacements().stream(),
+                    Arrays.stream(DropPhase.values())
+                        .flatMap(phase -> job.listDroppedPlacements(phase).stream())))
         .filter(placement -> placement.epoch() > 0)
         .toList();
   }

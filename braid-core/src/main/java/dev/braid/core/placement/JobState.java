@@ -6,6 +6,7 @@ import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.plan.DropPhase;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +18,9 @@ public final class JobState implements JobPlacement {
   private final JobDefinition definition;
   private final TaskTable tasks;
   private final Map<Integer, WorkerSession> sessions;
+
+  /** Computed on first use. Threads that race compute the same value. */
+  private int assignedDroppedCount = -1;
 
   JobState(JobDefinition definition, TaskTable tasks, Map<Integer, WorkerSession> sessions) {
     this.definition = definition;
@@ -117,9 +121,14 @@ public final class JobState implements JobPlacement {
     return getTopology().listTasks().stream().map(this::getPlacement).toList();
   }
 
+  /** Returns the placements of the tasks of the dropped stages that are in {@code phase}. */
+  public List<TaskPlacement> listDroppedPlacements(DropPhase phase) {
+    return getTopology().listTasks(phase).stream().map(this::getPlacement).toList();
+  }
+
   public List<TaskPlacement> listSourcePlacements() {
     List<TaskPlacement> sources = new ArrayList<>();
-    for (int group = 0; group < getTopology().countGroups(); group++) {
+    for (int group : getTopology().listActiveGroups()) {
       for (int partition = 0; partition < getTopology().countSources(); partition++) {
         sources.add(getPlacement(TaskId.ofSource(group, partition)));
       }
@@ -130,7 +139,15 @@ public final class JobState implements JobPlacement {
   /** Returns whether the job should run and has a task without a worker. */
   public boolean needsPlacement() {
 
-    return isRunning() && tasks.getAssignedCount() < getTopology().countTasks();
+    if (assignedDroppedCount < 0) {
+      assignedDroppedCount =
+          (int)
+              listDroppedPlacements(DropPhase.STOPPING).stream()
+                  .filter(TaskPlacement::isAssigned)
+                  .count();
+    }
+    return isRunning()
+        && tasks.getAssignedCount() - assignedDroppedCount < getTopology().countTasks();
   }
 
   /** Returns whether the job has a planned move that has not ended. */

@@ -28,7 +28,8 @@ public final class StandbyPlacer {
       JobState job = Objects.requireNonNull(state.findJob(placement.jobId()));
       if (!job.isRunning()
           || !placement.isAssigned()
-          || placement.task().kind() != TaskKind.AGGREGATE) {
+          || placement.task().kind() != TaskKind.AGGREGATE
+          || job.getTopology().isDropped(placement.task())) {
         continue;
       }
       if (placement.successor() == null) {
@@ -44,7 +45,7 @@ public final class StandbyPlacer {
     JobTopology topology = job.getTopology();
     return job.isRunning()
         && job.countStandbys()
-            < topology.plan().views().size() * topology.parallelism().aggregateCount();
+            < topology.plan().countActiveViews() * topology.parallelism().aggregateCount();
   }
 
   /** Returns at most {@code maxTaskCount} tasks with their new standbys. */

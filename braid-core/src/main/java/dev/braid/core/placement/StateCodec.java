@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateCodec {
   /** The version that this release writes. */
-  public static final int FORMAT_VERSION = 9;
+  public static final int FORMAT_VERSION = 10;
 
   private StateCodec() {}
 

@@ -25,7 +25,10 @@ public record Aggregate(
     MAX,
     LATEST,
     /** The argument is the blob of one record, which the layout's accumulator merges. */
-    BLOB
+    BLOB,
+
+    /** A record that passes the filter erases the row, and needs no other aggregate's value. */
+    ERASURE
   }
 
   public Aggregate(Function function, Expression argument, Expression filter, int word) {

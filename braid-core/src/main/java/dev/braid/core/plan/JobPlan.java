@@ -2,8 +2,11 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.braid.core.function.FunctionLibrary;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * What a job computes, independent of its parallelism and placement.
@@ -33,6 +36,65 @@ public record JobPlan(
 
   public JobPlan withRankings(List<RankingPlan> newRankings) {
     return new JobPlan(source, views, sinks, checkedViews, List.copyOf(newRankings));
+  }
+
+  /** Returns the indexes of the views that are not dropped. */
+  public List<Integer> listActiveViews() {
+    return IntStream.range(0, views.size())
+        .filter(view -> !views.get(view).isDropped())
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the indexes of the sinks that are not dropped. */
+  public List<Integer> listActiveSinks() {
+    return IntStream.range(0, sinks.size())
+        .filter(sink -> !sinks.get(sink).isDropped())
+        .boxed()
+        .toList();
+  }
+
+  public int countActiveViews() {
+    return views.size() - Long.bitCount(computeDroppedViewMask());
+  }
+
+  /** Returns the set of the dropped views, with bit {@code i} for view {@code i}. */
+  public long computeDroppedViewMask() {
+    long mask = 0;
+    for (int view = 0; view < views.size(); view++) {
+      mask |= views.get(view).isDropped() ? 1L << view : 0;
+    }
+    return mask;
+  }
+
+  /** Returns whether the drop of a view or sink is in {@code phase}. */
+  public boolean hasDrop(DropPhase phase) {
+    return views.stream().anyMatch(view -> view.drop() == phase)
+        || sinks.stream().anyMatch(sink -> sink.drop() == phase);
+  }
+
+  public boolean hasIncompleteDrop() {
+    return hasDrop(DropPhase.STOPPING) || hasDrop(DropPhase.DELETING);
+  }
+
+  /** Returns the plan in which the drops of the given views and sinks have begun. */
+  public JobPlan withDrops(Collection<Integer> viewIndexes, Collection<Integer> sinkIndexes) {
+    List<ViewPlan> newViews = new ArrayList<>(views);
+    viewIndexes.forEach(view -> newViews.set(view, views.get(view).withDrop(DropPhase.STOPPING)));
+    List<SinkPlan> newSinks = new ArrayList<>(sinks);
+    sinkIndexes.forEach(sink -> newSinks.set(sink, sinks.get(sink).withDrop(DropPhase.STOPPING)));
+    return new JobPlan(
+        source, List.copyOf(newViews), List.copyOf(newSinks), checkedViews, rankings);
+  }
+
+  /** Returns the plan in which each drop in {@code phase} is in {@code nextPhase}. */
+  public JobPlan withAdvancedDrops(DropPhase phase, DropPhase nextPhase) {
+    return new JobPlan(
+        source,
+        views.stream().map(view -> view.drop() == phase ? view.withDrop(nextPhase) : view).toList(),
+        sinks.stream().map(sink -> sink.drop() == phase ? sink.withDrop(nextPhase) : sink).toList(),
+        checkedViews,
+        rankings);
   }
 
   /** Either all views of a job have DISTINCT ON, or none has. */

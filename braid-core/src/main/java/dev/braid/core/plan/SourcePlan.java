@@ -118,6 +118,18 @@ public record SourcePlan(
         schemaRegistryUrl);
   }
 
+  public SourcePlan withColumns(List<SourceColumn> newColumns) {
+    return new SourcePlan(
+        name,
+        bootstrapServers,
+        topic,
+        newColumns,
+        strictTypes,
+        startMillis,
+        timestampUnit,
+        schemaRegistryUrl);
+  }
+
   public SourcePlan withStartMillis(long millis) {
     return new SourcePlan(
         name,

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     its text again in an update or a resumption. It is at most zero before release 0.4.0.
  * @param unnests from the outermost to the innermost. The view covers each row that they produce.
  * @param distribution null if each key is placed by itself
+ * @param drop null unless the view was dropped
  */
 public record ViewPlan(
     String name,
@@ -36,7 +37,8 @@ public record ViewPlan(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int languageVersion,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<UnnestPlan> unnests,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DistributionPlan distribution) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DistributionPlan distribution,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DropPhase drop) {
   /** The language version of a view that was created under {@link InputRules#V1}. */
   public static final int V1_RULES_LANGUAGE_VERSION = -1;
 
@@ -54,6 +56,32 @@ public record ViewPlan(
     aggregates = List.copyOf(aggregates);
     outputColumns = List.copyOf(outputColumns);
     unnests = List.copyOf(unnests);
+  }
+
+  /** Creates a view that is not dropped. */
+  public ViewPlan(
+      String name,
+      RowLayout layout,
+      Expression filter,
+      List<KeyColumn> keyColumns,
+      List<Aggregate> aggregates,
+      List<OutputColumn> outputColumns,
+      @Nullable WindowPlan window,
+      int languageVersion,
+      List<UnnestPlan> unnests,
+      @Nullable DistributionPlan distribution) {
+    this(
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        outputColumns,
+        window,
+        languageVersion,
+        unnests,
+        distribution,
+        null);
   }
 
   /** Creates a view without UNNEST. */
@@ -96,7 +124,8 @@ public record ViewPlan(
         window,
         languageVersion,
         unnests,
-        distribution);
+        distribution,
+        drop);
   }
 
   public ViewPlan withLanguageVersion(int newVersion) {
@@ -110,7 +139,8 @@ public record ViewPlan(
         window,
         newVersion,
         unnests,
-        distribution);
+        distribution,
+        drop);
   }
 
   public ViewPlan withDistribution(DistributionPlan newDistribution) {
@@ -124,7 +154,86 @@ public record ViewPlan(
         window,
         languageVersion,
         unnests,
-        newDistribution);
+        newDistribution,
+        drop);
+  }
+
+  /** Returns the view with its whole layout, in which the later generations stay neutral. */
+  public ViewPlan selectAggregates(int lastGeneration) {
+    return lastGeneration >= layout.getGeneration() ? this : withLayout(layout, lastGeneration);
+  }
+
+  /** Returns the view with only its first {@code columnCount} columns and first generations. */
+  public ViewPlan truncateTo(int lastGeneration, int columnCount) {
+    return withLayout(layout.truncateTo(lastGeneration), lastGeneration)
+        .withOutputColumns(outputColumns.subList(0, columnCount));
+  }
+
+  private ViewPlan withLayout(RowLayout newLayout, int lastGeneration) {
+    return new ViewPlan(
+        name,
+        newLayout,
+        filter,
+        keyColumns,
+        aggregates.stream()
+            .filter(aggregate -> findGeneration(aggregate) <= lastGeneration)
+            .toList(),
+        outputColumns,
+        window,
+        languageVersion,
+        unnests,
+        distribution,
+        drop);
+  }
+
+  public int findGeneration(Aggregate aggregate) {
+    return aggregate.function() == Aggregate.Function.BLOB
+        ? layout.findGenerationOfBlob(aggregate.word())
+        : layout.findGenerationOfWord(aggregate.word());
+  }
+
+  /** Returns the generation of the aggregates of {@code column}, which all have the same one. */
+  public int findGeneration(OutputColumn column) {
+    if (column instanceof OutputColumn.Count count) {
+      return layout.findGenerationOfWord(count.word());
+    }
+    if (column instanceof OutputColumn.Sum sum) {
+      return layout.findGenerationOfWord(sum.word());
+    }
+    return column instanceof OutputColumn.Computed computed ? findGeneration(computed.value()) : 0;
+  }
+
+  private int findGeneration(Expression expression) {
+    if (!(expression instanceof Expression.RowValue value)) {
+      return expression.listOperands().stream().mapToInt(this::findGeneration).max().orElse(0);
+    }
+    return switch (value.part()) {
+      case COUNT -> layout.findGenerationOfWord(value.index());
+      case SUM -> layout.findGenerationOfWord(layout.getSumWord(value.index()));
+      case MIN, MAX -> layout.findGenerationOfWord(layout.getExtremumWord(value.index()));
+      case LATEST -> layout.findGenerationOfWord(layout.getLatestWord(value.index()));
+      case TEXT_BLOB, NUMBER_BLOB -> layout.findGenerationOfBlob(value.index());
+    };
+  }
+
+  public ViewPlan withDrop(DropPhase phase) {
+    return new ViewPlan(
+        name,
+        layout,
+        filter,
+        keyColumns,
+        aggregates,
+        outputColumns,
+        window,
+        languageVersion,
+        unnests,
+        distribution,
+        phase);
+  }
+
+  @JsonIgnore
+  public boolean isDropped() {
+    return drop != null;
   }
 
   /**

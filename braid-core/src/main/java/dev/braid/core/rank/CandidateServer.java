@@ -238,6 +238,8 @@ public final class CandidateServer {
     ReadResult row = rows.loadRow(key);
     if (row != null && row.status() == ReadResult.Status.OK) {
       offerRow(key, row);
+    } else if (row != null && row.status() == ReadResult.Status.ERASED) {
+      indexes.values().forEach(index -> index.removeKey(key));
     }
     return row != null;
   }

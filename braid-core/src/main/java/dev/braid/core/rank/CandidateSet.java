@@ -53,6 +53,14 @@ public final class CandidateSet {
     }
   }
 
+  /** Withdraws all offers of {@code key}. */
+  void removeKey(byte[] key) {
+    RankedKey member = membersByKey.get(ByteBuffer.wrap(key));
+    if (member != null) {
+      removeMember(member);
+    }
+  }
+
   /** Returns up to {@code maxKeyCount} members, best first. */
   public List<RankedKey> listBestKeys(int maxKeyCount) {
     return members.stream().limit(maxKeyCount).toList();

@@ -48,7 +48,8 @@ public final class Ranker {
 
   /** Returns the task whose loop ranks. A source's worker has connections to all owners already. */
   public static TaskId chooseHostTask(JobTopology job, RankingPlan ranking) {
-    return TaskId.ofSource(Math.floorMod(ranking.name().hashCode(), job.countSources()));
+    return TaskId.ofSource(
+        job.findPrimaryGroup(), Math.floorMod(ranking.name().hashCode(), job.countSources()));
   }
 
   public void handleQuery(Message message) {

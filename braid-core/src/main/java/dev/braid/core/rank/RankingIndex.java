@@ -78,6 +78,10 @@ final class RankingIndex {
     }
   }
 
+  void removeKey(byte[] key) {
+    windowsByStart.values().forEach(window -> window.candidates.removeKey(key));
+  }
+
   /** Returns a set with the window's first {@code keyCount} keys, or null until after a scan. */
   @Nullable CandidateSet findCandidates(long startMillis, int keyCount) {
     if (state != State.COMPLETE) {

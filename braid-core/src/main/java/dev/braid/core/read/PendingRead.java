@@ -220,7 +220,7 @@ final class PendingRead {
     return switch (result.status()) {
       case OK -> result.row()[RowLayout.VERSION] >= request.minimumVersion();
       case ABSENT -> request.minimumVersion() <= 0;
-      case EXPIRED -> true;
+      case EXPIRED, ERASED -> true;
       case UNAVAILABLE -> false;
     };
   }

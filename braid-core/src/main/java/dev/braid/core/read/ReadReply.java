@@ -15,6 +15,7 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
   private static final int UNAVAILABLE_TAG = 0;
   private static final int AVAILABLE_TAG = 1;
   private static final int EXPIRED_TAG = 2;
+  private static final int ERASED_TAG = 3;
 
   public static ReadReply readFrom(ByteReader reader) {
     ReadReply reply = new ReadReply(reader.readLong(), new IntArrayList(), new ArrayList<>());
@@ -25,6 +26,7 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
             case UNAVAILABLE_TAG -> ReadResult.UNAVAILABLE;
             case AVAILABLE_TAG -> readAvailableResult(reader);
             case EXPIRED_TAG -> ReadResult.EXPIRED;
+            case ERASED_TAG -> ReadResult.ERASED;
             default -> throw new FormatException("a read result has an unknown tag");
           });
     }
@@ -40,6 +42,7 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
           switch (result.status()) {
             case OK, ABSENT -> AVAILABLE_TAG;
             case EXPIRED -> EXPIRED_TAG;
+            case ERASED -> ERASED_TAG;
             case UNAVAILABLE -> UNAVAILABLE_TAG;
           };
       writer.writeVarLong(indexes.getInt(position));

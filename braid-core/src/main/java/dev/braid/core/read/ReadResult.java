@@ -22,6 +22,8 @@ public record ReadResult(
   public static final ReadResult EXPIRED =
       new ReadResult(Status.EXPIRED, NO_WORDS, Blobs.NONE, 0, 0);
 
+  public static final ReadResult ERASED = new ReadResult(Status.ERASED, NO_WORDS, Blobs.NONE, 0, 0);
+
   public static ReadResult ofAbsent(long completeThroughMillis) {
     return new ReadResult(Status.ABSENT, NO_WORDS, Blobs.NONE, completeThroughMillis, 0);
   }
@@ -42,6 +44,9 @@ public record ReadResult(
     ABSENT,
     /** The key's window is past its view's retention. */
     EXPIRED,
+
+    /** A record has met the view's {@code delete_when}. */
+    ERASED,
     /** The key is recovering, or its row is below the minimum version. */
     UNAVAILABLE
   }

@@ -27,7 +27,7 @@ public final class WindowMerger {
     // An absent window counts too, since it may be absent only because its owner lags.
     limitCompleteThrough(result.completeThroughMillis());
     if (result.status() == ReadResult.Status.OK) {
-      addRow(result.row(), result.blobs());
+      addRow(layout.padWords(result.row()), layout.padBlobs(result.blobs()));
     }
   }
 

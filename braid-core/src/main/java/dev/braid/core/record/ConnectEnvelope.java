@@ -36,6 +36,11 @@ final class ConnectEnvelope {
     isEnvelopeDeclared = schemaField.members != null || declaredPayloadFields != null;
   }
 
+  /** Returns whether a record with a top-level member of this {@code name} may be an envelope. */
+  static boolean mayBeSchemaName(String name) {
+    return name.equalsIgnoreCase(SCHEMA);
+  }
+
   /** Like {@link JsonScanner#scanRecord}, and converts the values that have a logical type. */
   @Nullable String scanRecord(byte[] bytes, int recordStart, int start, int end) {
     if (cachedHeader != null && scanAfterHeader(cachedHeader, bytes, start, end)) {

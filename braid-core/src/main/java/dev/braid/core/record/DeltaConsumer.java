@@ -8,7 +8,7 @@ public interface DeltaConsumer {
    *
    * @param view the view's index in the plan
    * @param length the length of the encoded key, which is zero for an empty string
-   * @param delta a row of the view's layout whose version is 1
+   * @param delta a row of the view's layout whose version is 1, or an erased row
    * @param blobs the delta's blobs, each of which the consumer may keep
    */
   void acceptDelta(int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs);

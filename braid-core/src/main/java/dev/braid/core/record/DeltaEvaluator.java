@@ -8,6 +8,7 @@ import dev.braid.state.table.Blobs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a record's delta from the results of an {@link ExpressionProgram}. */
 final class DeltaEvaluator {
@@ -19,13 +20,22 @@ final class DeltaEvaluator {
 
   private record BlobInput(Value argument, Value filter) {}
 
+  private final RowLayout layout;
+
+  /** Null unless the view has {@code delete_when}. */
+  private @Nullable Value erasureCondition;
+
   private final Addend[] addends;
-  private final BlobInput[] blobInputs;
+
+  /** An element is null before the start of an appended aggregate. */
+  private final @Nullable BlobInput[] blobInputs;
+
   private final Candidate[] candidates;
   private final long[] delta;
   private final byte[][] blobs;
 
   DeltaEvaluator(ViewPlan view, ExpressionProgram program) {
+    layout = view.layout();
     blobs = Blobs.createBlobs(view.layout().getBlobCount());
     blobInputs = new BlobInput[blobs.length];
     List<Addend> addendList = new ArrayList<>();
@@ -34,7 +44,9 @@ final class DeltaEvaluator {
       Function function = aggregate.function();
       Value argument = program.addStoredValue(aggregate.argument()).value;
       Value filter = program.addExpression(aggregate.filter()).value;
-      if (function == Function.BLOB) {
+      if (function == Function.ERASURE) {
+        erasureCondition = filter;
+      } else if (function == Function.BLOB) {
         blobInputs[aggregate.word()] = new BlobInput(argument, filter);
       } else if (function == Function.COUNT || function == Function.SUM) {
         addendList.add(new Addend(argument, filter, aggregate.word(), function == Function.SUM));
@@ -61,6 +73,14 @@ final class DeltaEvaluator {
   }
 
   void evaluateDelta() {
+    if (erasureCondition != null) {
+      if (erasureCondition.isTrue()) {
+        layout.eraseWords(delta, 0);
+        Arrays.fill(blobs, null);
+        return;
+      }
+      delta[RowLayout.VERSION] = 1;
+    }
     for (Addend addend : addends) {
       long amount = addend.isSum ? addend.argument.number : 1;
       // A BOOLEAN is 0 or 1, and a product spares a branch that the processor could not predict.
@@ -71,8 +91,12 @@ final class DeltaEvaluator {
       writeCandidate(candidate);
     }
     for (int index = 0; index < blobs.length; index++) {
-      Value blob = blobInputs[index].argument;
-      boolean isPresent = blobInputs[index].filter.isTrue() && !blob.isNull;
+      BlobInput input = blobInputs[index];
+      if (input == null) {
+        continue;
+      }
+      Value blob = input.argument;
+      boolean isPresent = input.filter.isTrue() && !blob.isNull;
       blobs[index] = isPresent ? Arrays.copyOfRange(blob.bytes, blob.offset, blob.getEnd()) : null;
     }
   }

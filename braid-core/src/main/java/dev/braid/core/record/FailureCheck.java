@@ -25,23 +25,36 @@ final class FailureCheck {
   private final Guard keyGuard;
   private final List<Guard> aggregateGuards = new ArrayList<>();
 
+  /** Null unless the view has {@code delete_when}. */
+  private @Nullable Node erasureCondition;
+
   FailureCheck(ViewPlan view, ExpressionProgram program) {
     viewName = view.name();
     keyGuard = createGuard(view.filter(), view.listKeyInputs(), program);
     for (Aggregate aggregate : view.aggregates()) {
 
-      aggregateGuards.add(createGuard(aggregate.filter(), aggregate.listArguments(), program));
+      Guard guard = createGuard(aggregate.filter(), aggregate.listArguments(), program);
+      aggregateGuards.add(guard);
+      if (aggregate.function() == Aggregate.Function.ERASURE) {
+        erasureCondition = guard.condition;
+      }
     }
   }
 
   /** Returns null, or the reason to reject the current record. */
   @Nullable String findFailure() {
     String reason = keyGuard.findFailure();
-    int guardCount = keyGuard.condition.value.isTrue() ? aggregateGuards.size() : 0;
+    int guardCount = keyGuard.condition.value.isTrue() && !isErasure() ? aggregateGuards.size() : 0;
     for (int index = 0; reason == null && index < guardCount; index++) {
       reason = aggregateGuards.get(index).findFailure();
     }
     return reason == null ? null : "in view " + viewName + ": " + reason;
+  }
+
+  private boolean isErasure() {
+    return erasureCondition != null
+        && erasureCondition.value.isTrue()
+        && erasureCondition.findFailure() == null;
   }
 
   private static Guard createGuard(

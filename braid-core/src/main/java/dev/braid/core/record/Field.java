@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("EnumOrdinal") // No ordinal leaves this class or is stored.
 final class Field {
   /** An integer with this many characters fits in 64 bits. */
-  private static final int MAX_SAFE_INTEGER_LENGTH = 18;
+  static final int MAX_SAFE_INTEGER_LENGTH = 18;
 
   private static final JsonType[] JSON_TYPES = JsonType.values();
   private static final int MISSING = JsonType.MISSING.ordinal();

@@ -53,6 +53,11 @@ final class JsonCursor {
     return isObject ? readString(nameStart) : "";
   }
 
+  /** Returns whether the name that {@link #getName} has just returned is written with escapes. */
+  boolean hasEscapedName() {
+    return strings.hasEscapes();
+  }
+
   int getValueStart() {
     return valueStart;
   }

@@ -57,6 +57,12 @@ final class JsonScanner {
     scanValue(bytes, start, 1, element);
   }
 
+  /** Returns the position after the value of a top-level member, or -1 if it is invalid. */
+  int skipMemberValue(byte[] bytes, int start, int end) {
+    this.end = end;
+    return scanValue(bytes, start, 1, null);
+  }
+
   private @Nullable String scanRange(
       byte[] bytes, int recordStart, int offset, int end, int depth) {
     this.recordStart = recordStart;

@@ -89,12 +89,7 @@ final class JsonStrings {
   static int skipPlainAscii(byte[] bytes, int start, int end) {
     int position = start;
     while (true) {
-      long word = ByteWords.readWord(bytes, position);
-      // Each term sets a matching byte's high bit. Its borrow can only disturb later bytes.
-      long quotes = (word ^ ('"' * LOW_BITS)) - LOW_BITS;
-      long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
-      long controls = word - ' ' * LOW_BITS;
-      long matches = (quotes | backslashes | controls | word) & HIGH_BITS;
+      long matches = findStopBits(ByteWords.readWord(bytes, position));
       if (matches != 0) {
         return Math.min(end, position + (Long.numberOfTrailingZeros(matches) >>> 3));
       }
@@ -103,6 +98,18 @@ final class JsonStrings {
         return end;
       }
     }
+  }
+
+  /**
+   * Returns a word whose lowest set bit is in the first quote, backslash, control or non-ASCII byte
+   * of {@code word}, or 0.
+   */
+  static long findStopBits(long word) {
+    // Each term sets a matching byte's high bit. Its borrow can only disturb later bytes.
+    long quotes = (word ^ ('"' * LOW_BITS)) - LOW_BITS;
+    long backslashes = (word ^ ('\\' * LOW_BITS)) - LOW_BITS;
+    long controls = word - ' ' * LOW_BITS;
+    return (quotes | backslashes | controls | word) & HIGH_BITS;
   }
 
   /** Returns the length of a valid escape, in which a surrogate pair is one escape, or else 0. */

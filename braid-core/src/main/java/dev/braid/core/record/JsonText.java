@@ -85,14 +85,39 @@ final class JsonText {
   }
 
   static void writeInteger(long number, ByteWriter target) {
-    if (number >= 0 && number < EIGHT_DIGITS) {
-      long digits = splitDigits(number);
-      int zeroCount = Long.numberOfTrailingZeros(digits | 1L << (Long.SIZE - Byte.SIZE)) >>> 3;
-      target.writePrefix(
-          (digits + '0' * LOW_BITS) >>> (Byte.SIZE * zeroCount), Long.BYTES - zeroCount);
+    if (number >= 0 && number < 10) {
+      target.writeByte('0' + (int) number);
     } else {
-      writeLongInteger(number, target);
+      writeAnyInteger(number, target);
     }
+  }
+
+  private static void writeAnyInteger(long number, ByteWriter target) {
+    if (number < 0) {
+      target.writeByte('-');
+    }
+    // Long.MIN_VALUE has no positive counterpart, but its two parts have.
+    long upperDigits = Math.abs(number / EIGHT_DIGITS);
+    long lowerDigits = Math.abs(number % EIGHT_DIGITS);
+    if (upperDigits == 0) {
+      writeLeadingDigits(lowerDigits, target);
+      return;
+    }
+    if (upperDigits < EIGHT_DIGITS) {
+      writeLeadingDigits(upperDigits, target);
+    } else {
+      writeLeadingDigits(upperDigits / EIGHT_DIGITS, target);
+      target.writeLong(splitDigits(upperDigits % EIGHT_DIGITS) + '0' * LOW_BITS);
+    }
+    target.writeLong(splitDigits(lowerDigits) + '0' * LOW_BITS);
+  }
+
+  /** Writes a {@code number} of up to eight digits without leading zeros. */
+  private static void writeLeadingDigits(long number, ByteWriter target) {
+    long digits = splitDigits(number);
+    int zeroCount = Long.numberOfTrailingZeros(digits | 1L << (Long.SIZE - Byte.SIZE)) >>> 3;
+    target.writePrefix(
+        (digits + '0' * LOW_BITS) >>> (Byte.SIZE * zeroCount), Long.BYTES - zeroCount);
   }
 
   /**
@@ -108,29 +133,12 @@ final class JsonText {
     return tens | (pairs - 10 * tens) << 8;
   }
 
-  private static void writeLongInteger(long number, ByteWriter target) {
-    if (number < 0) {
-      target.writeByte('-');
-    }
-    int first = target.size();
-    long remainder = number;
-    do {
-      target.writeByte('0' + Math.abs((int) (remainder % 10)));
-      remainder /= 10;
-    } while (remainder != 0);
-    byte[] digits = target.getArray();
-    for (int last = target.size() - 1; first < last; first++, last--) {
-      byte digit = digits[first];
-      digits[first] = digits[last];
-      digits[last] = digit;
-    }
-  }
-
   /** Writes UTF-8 text as a JSON string, in which only what JSON requires is escaped. */
   static void writeString(byte[] text, int offset, int length, ByteWriter target) {
     target.writeByte('"');
     int unwritten = offset;
-    for (int index = offset; index < offset + length; index++) {
+    int plainEnd = JsonStrings.skipPlainAscii(text, offset, offset + length);
+    for (int index = plainEnd; index < offset + length; index++) {
       int character = text[index] & 0xFF;
       if (character == '"' || character == '\\') {
         target.writeBytes(text, unwritten, index - unwritten);

@@ -106,6 +106,19 @@ final class RecordDecoder {
     return fields[column].value;
   }
 
+  Field getField(int column) {
+    return fields[column];
+  }
+
+  FieldIndex getTopLevelFields() {
+    return topLevelFields;
+  }
+
+  /** Returns the fields that {@link #decodeRecord} validates or converts. */
+  List<Field> listNeededFields() {
+    return List.of(neededFields);
+  }
+
   /** Returns the holder in which each later record leaves its bytes. */
   Value getRecordValue() {
     if (recordValue == null) {

@@ -4,10 +4,13 @@ import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.ViewPlan;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +19,25 @@ import org.jspecify.annotations.Nullable;
  * the record's bytes and schema (R1). An instance is not thread-safe.
  */
 public final class RecordEvaluator {
+  private record DeltaDefinition(RowLayout layout, List<Aggregate> aggregates) {}
+
   private final RecordDecoder decoder;
   private final ExpressionProgram program;
-  private final ViewEvaluator[] views;
+  private final int viewCount;
+  private final long droppedViews;
 
-  /** The {@link #views}, followed by the plan's checked views. Views with UNNEST have no entry. */
+  /** The dropped views that are not evaluated, because they cannot affect the other ones. */
+  private final long omittedViews;
+
+  /** The elements of {@link #evaluatedViews} that are not null, and those that emit deltas. */
+  private final ViewEvaluator[] keyedViews;
+
+  private final ViewEvaluator[] emittingViews;
+
+  /**
+   * The plan's views, followed by its checked views. Omitted views and those with UNNEST have no
+   * entry.
+   */
   private final ViewEvaluator[] evaluatedViews;
 
   private final DeltaEvaluator[] deltaEvaluators;
@@ -36,28 +53,39 @@ public final class RecordEvaluator {
   public RecordEvaluator(JobPlan plan, InputRules rules) {
     decoder = new RecordDecoder(plan, rules);
     program = new ExpressionProgram(decoder);
-    views = new ViewEvaluator[plan.views().size()];
-    allViews = -1L >>> (Long.SIZE - views.length);
+    viewCount = plan.views().size();
+    allViews = -1L >>> (Long.SIZE - viewCount);
+    droppedViews = plan.computeDroppedViewMask();
+    // Before V4, a rejection for all views depends on whether some view reads the column.
+    omittedViews =
+        decoder.rejectsPerView() && decoder.getRules().isAtLeast(InputRules.V4) ? droppedViews : 0;
     // Views that differ only in their keys and filters share a delta.
-    Map<List<Aggregate>, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
+    Map<DeltaDefinition, DeltaEvaluator> deltasByAggregates = new LinkedHashMap<>();
     List<ViewPlan> plans =
         Stream.concat(plan.views().stream(), plan.checkedViews().stream()).toList();
     evaluatedViews = new ViewEvaluator[plans.size()];
     failureChecks = new FailureCheck[plans.size()];
     for (int index = 0; index < plans.size(); index++) {
       ViewPlan view = plans.get(index);
-      if (!view.unnests().isEmpty()) {
+      if (!view.unnests().isEmpty() || isOmitted(index)) {
         continue;
       }
       DeltaEvaluator delta =
           deltasByAggregates.computeIfAbsent(
-              view.aggregates(), unused -> new DeltaEvaluator(view, program));
+              new DeltaDefinition(view.layout(), view.aggregates()),
+              unused -> new DeltaEvaluator(view, program));
       evaluatedViews[index] = new ViewEvaluator(index, view, program, delta);
       failureChecks[index] = new FailureCheck(view, program);
     }
-    System.arraycopy(evaluatedViews, 0, views, 0, views.length);
+    keyedViews =
+        Arrays.stream(evaluatedViews).filter(Objects::nonNull).toArray(ViewEvaluator[]::new);
+    emittingViews =
+        plan.listActiveViews().stream()
+            .map(view -> evaluatedViews[view])
+            .filter(Objects::nonNull)
+            .toArray(ViewEvaluator[]::new);
     deltaEvaluators = deltasByAggregates.values().toArray(DeltaEvaluator[]::new);
-    unnestedViews = new UnnestedViews(plans, program);
+    unnestedViews = new UnnestedViews(plans, this::isOmitted, program);
     hasUnnest = !unnestedViews.isEmpty();
   }
 
@@ -84,14 +112,14 @@ public final class RecordEvaluator {
     if (hasFailure || hasUnnest) {
       return evaluateViewsSeparately(hasFailure, deltas);
     }
-    for (ViewEvaluator view : evaluatedViews) {
+    for (ViewEvaluator view : keyedViews) {
       if (view.prepareKey() != null) {
         return evaluateViewsSeparately(false, deltas);
       }
     }
     rejectingViews = 0;
     evaluateDeltas();
-    for (ViewEvaluator view : views) {
+    for (ViewEvaluator view : emittingViews) {
       view.emitDelta(deltas);
     }
     return null;
@@ -141,14 +169,14 @@ public final class RecordEvaluator {
     String reason = null;
     rejectingViews = 0;
     for (int index = 0; index < evaluatedViews.length; index++) {
-      String failure = findFailure(index, hasFailure);
+      String failure = isOmitted(index) ? null : findFailure(index, hasFailure);
       if (failure != null) {
         rejectingViews |= 1L << index;
         reason = reason != null ? reason : failure;
       }
     }
     for (int index = 0; index < evaluatedViews.length; index++) {
-      boolean needsKey = !isRejecting(index) && unnestedViews.findView(index) == null;
+      boolean needsKey = !isRejecting(index) && evaluatedViews[index] != null;
       String failure = !needsKey ? null : evaluatedViews[index].prepareKey();
       if (failure != null) {
         rejectingViews |= 1L << index;
@@ -160,8 +188,8 @@ public final class RecordEvaluator {
       return reason;
     }
     evaluateDeltas();
-    for (int index = 0; index < views.length; index++) {
-      if (!isRejecting(index)) {
+    for (int index = 0; index < viewCount; index++) {
+      if (((rejectingViews | droppedViews) & (1L << index)) == 0) {
         emitDeltas(index, deltas);
       }
     }
@@ -181,8 +209,12 @@ public final class RecordEvaluator {
     if (unnested != null) {
       unnested.emitDeltas(deltas);
     } else {
-      views[view].emitDelta(deltas);
+      evaluatedViews[view].emitDelta(deltas);
     }
+  }
+
+  private boolean isOmitted(int view) {
+    return (omittedViews & (1L << view)) != 0;
   }
 
   private boolean isRejecting(int view) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes the positions of a view's rows in one order. An instance is not thread-safe. */
 public final class RowScorer {
+  private final RowLayout layout;
   private final OutputColumn column;
   private final int columnIndex;
   private final boolean isDescending;
@@ -19,6 +20,7 @@ public final class RowScorer {
 
   /** The column of {@code order} must be among {@link RowOrder#listColumns}. */
   public RowScorer(ViewPlan view, RowOrder order) {
+    layout = view.layout();
     isDescending = order.descending();
     columnIndex =
         view.outputColumns().stream().map(OutputColumn::name).toList().indexOf(order.column());
@@ -34,7 +36,7 @@ public final class RowScorer {
 
   /** {@code blobs} are those after {@link RowLayout#computeResults}. */
   public RankedKey scoreRow(byte[] key, long[] row, byte[][] blobs) {
-    BigInteger value = computeValue(key, row, blobs);
+    BigInteger value = computeValue(key, layout.padWords(row), layout.padBlobs(blobs));
     return new RankedKey(key, value == null || isDescending ? value : value.negate());
   }
 

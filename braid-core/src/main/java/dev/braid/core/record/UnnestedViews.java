@@ -5,6 +5,7 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The views of one plan that have an UNNEST, by their index in the plan. */
@@ -12,11 +13,11 @@ final class UnnestedViews {
   private final Map<List<UnnestPlan>, UnnestLoop> loops = new LinkedHashMap<>();
   private final @Nullable UnnestedView[] views;
 
-  UnnestedViews(List<ViewPlan> plans, ExpressionProgram recordProgram) {
+  UnnestedViews(List<ViewPlan> plans, IntPredicate isOmitted, ExpressionProgram recordProgram) {
     views = new UnnestedView[plans.size()];
     for (int index = 0; index < views.length; index++) {
       ViewPlan plan = plans.get(index);
-      if (!plan.unnests().isEmpty()) {
+      if (!plan.unnests().isEmpty() && !isOmitted.test(index)) {
         views[index] =
             loops
                 .computeIfAbsent(plan.unnests(), unnests -> new UnnestLoop(unnests, recordProgram))

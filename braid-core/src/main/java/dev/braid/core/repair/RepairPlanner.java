@@ -84,7 +84,7 @@ public final class RepairPlanner {
         .listUnacceptedLosses(
             reports.stream()
                 .flatMap(report -> report.resultLosses().stream())
-                .filter(loss -> loss.sink() < job.results().size()));
+                .filter(loss -> job.plan().listActiveSinks().contains(loss.sink())));
   }
 
   private void acceptResultLoss(ResultLoss loss) {

@@ -109,10 +109,14 @@ public final class HotKeyDetector {
   /**
    * Takes the hot sets that {@code other} has derived from the blocks {@code [firstBlock,
    * endBlock)}, in place of reading them. This detector must have read exactly up to {@code
-   * firstBlock}.
+   * firstBlock}. The two may have stopped sampling the views in {@code droppedViewMask} at
+   * different offsets.
    */
-  public void appendBlocks(HotKeyDetector other, long firstBlock, long endBlock) {
-    if (!history.getHotSet(firstBlock).hasSameKeys(other.history.getHotSet(firstBlock))) {
+  public void appendBlocks(
+      HotKeyDetector other, long firstBlock, long endBlock, long droppedViewMask) {
+    if (!history
+        .getHotSet(firstBlock)
+        .hasSameKeysExcept(droppedViewMask, other.history.getHotSet(firstBlock))) {
       throw new IllegalStateException(
           "two detectors disagree on the hot set of block " + firstBlock);
     }

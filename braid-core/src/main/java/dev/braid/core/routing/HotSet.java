@@ -3,6 +3,7 @@ package dev.braid.core.routing;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The hot keys of one block, as the {@link dev.braid.state.table.KeyHash} of each. A collision only
@@ -53,6 +54,15 @@ public final class HotSet {
 
   boolean hasSameKeys(HotSet other) {
     return Arrays.deepEquals(hashes, other.hashes);
+  }
+
+  boolean hasSameKeysExcept(long ignoredViewMask, HotSet other) {
+    return hashes.length == other.hashes.length
+        && IntStream.range(0, hashes.length)
+            .allMatch(
+                view ->
+                    (ignoredViewMask & (1L << view)) != 0
+                        || Arrays.equals(hashes[view], other.hashes[view]));
   }
 
   void writeTo(ByteWriter writer) {

@@ -60,6 +60,11 @@ final class ResolvingReader implements RecordReader {
   }
 
   @Override
+  public BatchChecksum getFirstChecksum() {
+    return reader.getFirstChecksum();
+  }
+
+  @Override
   public @Nullable InputStall findStall() {
     InputStall stall =
         pending == null ? null : resolver.findStall(readSchemaId(pending, 0), pending.fromOffset());

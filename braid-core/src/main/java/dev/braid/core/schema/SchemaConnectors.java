@@ -2,6 +2,7 @@ package dev.braid.core.schema;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
@@ -99,6 +100,11 @@ public final class SchemaConnectors implements Connectors {
     @Override
     public void requestOffsetsAndEpochEnd(int leaderEpoch, Callback<PartitionOffsets> callback) {
       input.requestOffsetsAndEpochEnd(leaderEpoch, callback);
+    }
+
+    @Override
+    public void requestBatchStatus(BatchChecksum checksum, Callback<BatchStatus> callback) {
+      input.requestBatchStatus(checksum, callback);
     }
 
     @Override

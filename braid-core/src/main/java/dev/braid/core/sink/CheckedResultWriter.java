@@ -54,15 +54,18 @@ final class CheckedResultWriter {
                         }))));
   }
 
-  void commitBatch(ResultBatch batch, Callback<ResultPosition> callback) {
+  /** Runs {@code onWritten} once the rows are readable, before it checks the leaders. */
+  void commitBatch(ResultBatch batch, Runnable onWritten, Callback<ResultPosition> callback) {
     writer.commitBatch(
         batch,
         chainCallback(
             callback,
-            endOffsets ->
-                checkLeaders(
-                    advancePosition(endOffsets),
-                    chainCallback(callback, checked -> completeRequest(checked, callback)))));
+            endOffsets -> {
+              onWritten.run();
+              checkLeaders(
+                  advancePosition(endOffsets),
+                  chainCallback(callback, checked -> completeRequest(checked, callback)));
+            }));
   }
 
   /** Fails if the partitions may have lost records since the initialization. */

@@ -7,16 +7,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The highest position in each leader epoch of each input partition. A position of a later epoch
- * replaces no earlier one, because a truncation can lie between them.
+ * The highest position in each leader epoch and source epoch of each input partition. A position of
+ * a later epoch replaces no earlier one, because a loss can lie between them.
  */
 final class InputPositionSet {
-  private record Key(int partition, long generation, int leaderEpoch) {
+  private record Key(int partition, long generation, int leaderEpoch, int sourceEpoch) {
     static Key of(InputPosition position) {
       return new Key(
           position.partition(),
           JobOffsets.getGeneration(position.offset()),
-          position.leaderEpoch());
+          position.leaderEpoch(),
+          position.getSourceEpoch());
     }
   }
 

@@ -4,7 +4,11 @@ import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.InputPosition;
+import dev.braid.core.channel.SourceChecksum;
+import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.InputPartition;
+import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
@@ -16,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks Kafka whether the input still has the positions that result transactions have stored (R7).
@@ -73,37 +78,71 @@ final class PublishedInputCheck {
     input.requestOffsetsAndEpochEnd(
         position.leaderEpoch(),
         context.createCallback(
-            offsets -> {
-              openPartitions.remove(position.partition());
-              input.close();
-              checkEpochEnd(position, offsets.epochEndOffset());
-            },
-            failure -> {
-              openPartitions.remove(position.partition());
-              input.close();
-              if (failure instanceof PermanentFailureException) {
-                // The topic was recreated or is compacted, which stops its sources.
-                uncheckedPositions.removePosition(position);
-              } else {
-                retryNanos = context.getNanos() + context.getSettings().retryIntervalNanos();
-              }
-            }));
+            offsets -> handleOffsets(input, position, offsets),
+            failure -> handleFailure(position, failure)));
   }
 
-  private void checkEpochEnd(InputPosition position, long epochEndOffset) {
+  /** A restored Kafka reuses leader epochs, so only the checksum can reveal its loss. */
+  private void handleOffsets(
+      InputPartition input, InputPosition position, PartitionOffsets offsets) {
     long publishedOffset = JobOffsets.toKafkaOffset(position.offset());
-    if (publishedOffset > epochEndOffset && !isLossHandledBySource(position)) {
+    SourceChecksum checksum = position.checksum();
+    if (publishedOffset > offsets.epochEndOffset()) {
+      finishCheck(
+          position, "has lost those records from offset " + offsets.epochEndOffset() + " on");
+    } else if (checksum == null
+        || JobOffsets.getGeneration(checksum.batch().lastOffset())
+            != JobOffsets.getGeneration(position.offset())) {
+      finishCheck(position, null);
+    } else {
+      BatchChecksum batch = checksum.batch();
+      input.requestBatchStatus(
+          batch.withLastOffset(JobOffsets.toKafkaOffset(batch.lastOffset())),
+          context.createCallback(
+              status -> {
+                boolean isLost =
+                    status == BatchStatus.REPLACED
+                        || (status == BatchStatus.MISSING && publishedOffset > offsets.endOffset());
+                finishCheck(
+                    position,
+                    isLost ? "has lost such records, as in a restore from an older copy" : null);
+              },
+              failure -> handleFailure(position, failure)));
+    }
+  }
+
+  private void handleFailure(InputPosition position, Exception failure) {
+    closePartition(position);
+    if (failure instanceof PermanentFailureException) {
+      // The topic was recreated or is compacted, which stops its sources.
+      uncheckedPositions.removePosition(position);
+    } else {
+      retryNanos = context.getNanos() + context.getSettings().retryIntervalNanos();
+    }
+  }
+
+  /** {@code lossDescription} is null if Kafka still has the records before {@code position}. */
+  private void finishCheck(InputPosition position, @Nullable String lossDescription) {
+    closePartition(position);
+    if (lossDescription != null && !isLossHandledBySource(position)) {
       JobTopology job = context.getTopology();
       throw new PermanentFailureException(
-          "Result topic '%s' has rows that cover %s up to offset %d, but Kafka has lost those records from offset %d on"
+          "Result topic '%s' has rows that cover %s up to offset %d, but Kafka %s"
               .formatted(
                   job.plan().sinks().get(context.getId().stage()).topic(),
                   job.describePartition(position.partition()),
-                  publishedOffset,
-                  epochEndOffset),
+                  JobOffsets.toKafkaOffset(position.offset()),
+                  lossDescription),
           Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
     }
     uncheckedPositions.removePosition(position);
+  }
+
+  private void closePartition(InputPosition position) {
+    InputPartition input = openPartitions.remove(position.partition());
+    if (input != null) {
+      input.close();
+    }
   }
 
   /**

@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * The input positions that a sink task's rows cover (R7). Every transaction repeats all of them,
  * because compaction can remove any record but a partition's last ones. A position of an earlier
- * leader epoch is repeated until Kafka has shown that it precedes that epoch's end.
+ * leader epoch or source epoch is repeated until Kafka has shown that it still has it.
  */
 final class PublishedPositions {
   private static final Comparator<InputPosition> EPOCH_ORDER =
@@ -40,10 +40,11 @@ final class PublishedPositions {
   void addPosition(InputPosition position) {
     InputPosition newest = newestByPartition.getOrDefault(position.partition(), position);
     int order = EPOCH_ORDER.compare(position, newest);
-    if (order != 0) {
-      earlierEpochs.addPosition(order < 0 ? position : newest);
+    boolean isNewest = order > 0 || (order == 0 && position.offset() >= newest.offset());
+    if (order != 0 || position.getSourceEpoch() != newest.getSourceEpoch()) {
+      earlierEpochs.addPosition(isNewest ? newest : position);
     }
-    if (order > 0 || (order == 0 && position.offset() >= newest.offset())) {
+    if (isNewest) {
       newestByPartition.put(position.partition(), position);
     }
   }

@@ -71,6 +71,11 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
   }
 
   @Override
+  public long estimateWriteDelayNanos() {
+    return writer.estimateWriteDelayNanos();
+  }
+
+  @Override
   public void close() {
     writer.close();
   }

@@ -30,7 +30,7 @@ sealed interface ResultFormat {
   /** Returns whether a scan that lacks deleted records could let the sink write a wrong one. */
   boolean needsAllRecords();
 
-  /** The rows of an aggregation. */
+  /** The rows of an aggregation. An erased row has the empty value, which is a tombstone. */
   final class JsonRows implements ResultFormat {
     private final ViewPlan view;
     private final int comparedColumnCount;
@@ -46,6 +46,9 @@ sealed interface ResultFormat {
     @Override
     public void writeValue(
         byte[] key, int offset, int length, long[] row, byte[][] blobs, ByteWriter value) {
+      if (view.layout().isErased(row, 0)) {
+        return;
+      }
       if (formatter == null) {
         formatter = new RowFormatter(view);
       }
@@ -66,7 +69,9 @@ sealed interface ResultFormat {
 
     @Override
     public long parseVersion(byte[] value) {
-      return RowFormatter.parseVersion(value);
+      return value.length == 0 && view.layout().canErase()
+          ? RowLayout.ERASED_VERSION
+          : RowFormatter.parseVersion(value);
     }
 
     @Override

@@ -48,9 +48,9 @@ import org.slf4j.LoggerFactory;
  * what it has not confirmed, and the position in the topic of what it has. {@link SinkState} lists
  * its states.
  *
- * <p>It confirms the frames of a transaction one commit interval after its commit. Owners answer a
- * confirmation with their next frame, so their frames arrive together and share a transaction
- * ({@link CommitSchedule}).
+ * <p>It confirms the frames of a transaction about one commit interval after its commit. Owners
+ * answer a confirmation with their next frame, so their frames arrive together and share a
+ * transaction ({@link CommitSchedule}).
  */
 public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(SinkTask.class);
@@ -230,8 +230,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       commitBatch(Objects.requireNonNull(encoded));
     }
     if (state == SinkState.IDLE) {
-      deadline =
-          Math.min(deadline, Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos)));
+      deadline = Math.min(deadline, advanceSchedule(nowNanos));
     }
     filter.closeUnusedScans(readyFrames);
     memory.setUsedBytes(computeUsedBytes());
@@ -277,6 +276,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.ROWS_WRITTEN, writtenRowCount);
     statistics.values().put(TaskMetric.TRANSACTIONS, transactionCount);
+    schedule.collectStatistics(statistics);
     writer.findProblem().ifPresent(statistics.problems()::add);
     statistics.values().put(TaskMetric.RESULT_LOSSES, lossCount);
   }
@@ -419,6 +419,14 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     readyFrames.add(frame);
   }
 
+  /** A postponement covers both steps, so that no late frame overtakes a confirmation. */
+  private long advanceSchedule(long nowNanos) {
+    long postponementNanos = schedule.computePostponementNanos(writer.estimateWriteDelayNanos());
+    return postponementNanos > 0 && !isStopping
+        ? nowNanos + postponementNanos
+        : Math.min(maybeConfirmFrames(nowNanos), maybeEncodeFrames(nowNanos));
+  }
+
   private long maybeEncodeFrames(long nowNanos) {
     readyFrames.removeIf(ready -> !owners.isCurrent(ready.edge(), ready.frame()));
     if (readyFrames.isEmpty()) {
@@ -517,19 +525,20 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     long[] startOffsets = checkedWriter.getPosition().offsets();
     checkedWriter.commitBatch(
         batch,
+        () -> schedule.recordWrite(context.getNanos()),
         createWriteCallback(
             position -> {
               scheduleLeaderCheck();
               writtenRowCount += batch.getRecordCount();
               transactionCount++;
+              long confirmationNanos = schedule.recordCommit(context.getNanos());
               Iterator<byte[]> entries = transaction.frameEntries().iterator();
               for (SinkFrame open : openFrames) {
                 filter.recordCommit(open.edge(), startOffsets, position.offsets(), entries.next());
                 if (!open.hasUnencodedRows()) {
-                  scheduleConfirmation(open);
+                  scheduleConfirmation(open, confirmationNanos);
                 }
               }
-              schedule.recordCommit(context.getNanos());
               transitionTo(SinkState.IDLE);
             }));
   }
@@ -542,7 +551,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       if (open.rejectedRows().isEmpty()) {
         confirmFrame(open);
       } else {
-        scheduleConfirmation(open);
+        scheduleConfirmation(open, context.getNanos() + commitIntervalNanos);
       }
     }
     transitionTo(SinkState.IDLE);
@@ -554,11 +563,11 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     return written.frame().needsImmediateConfirmation() || written.frame().sequence() == 1;
   }
 
-  private void scheduleConfirmation(SinkFrame written) {
+  private void scheduleConfirmation(SinkFrame written, long confirmationNanos) {
     if (isConfirmedImmediately(written)) {
       confirmFrame(written);
     } else {
-      committedFrames.add(new CommittedFrame(written, context.getNanos() + commitIntervalNanos));
+      committedFrames.add(new CommittedFrame(written, confirmationNanos));
     }
   }
 

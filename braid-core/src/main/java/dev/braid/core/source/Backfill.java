@@ -5,6 +5,7 @@ import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.PartitionGaps;
@@ -34,6 +35,9 @@ final class Backfill {
   interface Listener {
     /** Throws if {@code batch} has other records than the job has read at its offsets before. */
     void checkBatch(RecordBatch batch);
+
+    /** Returns the last Kafka batch that the job is known to have read. */
+    BatchChecksum getKnownBatch();
 
     /** Unsubscribes a receiver that cannot be served before {@code resumeOffset}. */
     void handleLoss(int receiver, Diagnosis.Kind kind, long resumeOffset, String cause);
@@ -127,7 +131,11 @@ final class Backfill {
     this.hotSets = new BackfillHotSets(context.getTopology(), context.getId().index(), history);
     this.reader =
         new BackfillReader(
-            input, context.getSettings(), limits.maxInputBytes(), context::requestStep);
+            input,
+            context.getSettings(),
+            limits.maxInputBytes(),
+            listener::getKnownBatch,
+            context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
   }
@@ -140,6 +148,11 @@ final class Backfill {
   /** Returns the number of records that were read again while a receiver waited for them. */
   long getBackfilledRecordCount() {
     return backfilledRecordCount;
+  }
+
+  /** See {@link BackfillReader#getPolledChecksum}. */
+  BatchChecksum getPolledChecksum() {
+    return reader.getPolledChecksum();
   }
 
   /** Returns the first offset that a later backfill may have to read. */
@@ -379,6 +392,9 @@ final class Backfill {
     try {
       records = reader.pollPiece(readOffset, endOffset);
     } catch (PermanentFailureException failure) {
+      if (BatchChecksum.isMismatch(failure.getDiagnosis())) {
+        throw failure;
+      }
       onReadFailure.accept(failure);
       return false;
     }

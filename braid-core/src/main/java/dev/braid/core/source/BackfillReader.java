@@ -1,12 +1,14 @@
 package dev.braid.core.source;
 
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.task.TaskSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads ranges of a partition that mostly ascend, and keeps one Kafka reader open across them. */
@@ -20,13 +22,24 @@ final class BackfillReader {
   private final InputPartition input;
   private final int maxPieceOffsets;
   private final Runnable onAvailable;
+
+  /** Returns the last Kafka batch that the job is known to have read. Each reader verifies it. */
+  private final Supplier<BatchChecksum> knownBatch;
+
+  private BatchChecksum verifiedChecksum = BatchChecksum.NONE;
+  private BatchChecksum polledChecksum = BatchChecksum.NONE;
   private @Nullable RecordReader reader;
   private @Nullable RecordBatch lastBatch;
   private long nextOffset;
   private long pieceBytes;
 
   BackfillReader(
-      InputPartition input, TaskSettings settings, long maxPieceBytes, Runnable onAvailable) {
+      InputPartition input,
+      TaskSettings settings,
+      long maxPieceBytes,
+      Supplier<BatchChecksum> knownBatch,
+      Runnable onAvailable) {
+    this.knownBatch = knownBatch;
     this.input = input;
     this.maxPieceOffsets = settings.backfillRecords();
     this.maxPieceBytes = maxPieceBytes;
@@ -76,14 +89,20 @@ final class BackfillReader {
       return lastBatch;
     }
     boolean isNear = offset >= nextOffset && offset - nextOffset <= maxPieceOffsets;
-    if (reader == null || !isNear) {
+    boolean isVerified =
+        offset <= verifiedChecksum.lastOffset()
+            || knownBatch.get().lastOffset() <= verifiedChecksum.lastOffset();
+    if (reader == null || !isNear || !isVerified) {
       close();
       nextOffset = offset;
-      reader = input.openReader(offset, onAvailable);
+      verifiedChecksum = knownBatch.get();
+      reader =
+          input.openReader(offset, RecordBatch.UNKNOWN_LEADER_EPOCH, verifiedChecksum, onAvailable);
     }
     try {
       for (RecordBatch batch = reader.pollBatch(); batch != null; batch = reader.pollBatch()) {
         nextOffset = batch.toOffset();
+        polledChecksum = polledChecksum.selectLater(reader.getLastChecksum());
         if (offset < nextOffset) {
           lastBatch = batch;
           return batch;
@@ -107,6 +126,11 @@ final class BackfillReader {
   /** Returns the heap that the batches of the last {@link #pollPiece} take. */
   long getPieceBytes() {
     return pieceBytes;
+  }
+
+  /** Returns the checksum of a Kafka batch at or beyond all polled records, if it has one. */
+  BatchChecksum getPolledChecksum() {
+    return polledChecksum;
   }
 
   /** Makes the next read from {@code offset} seek instead of skipping records. */

@@ -12,6 +12,8 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.ColumnarEvaluator;
+import dev.braid.core.record.ColumnarView;
 import dev.braid.core.record.DeltaConsumer;
 import dev.braid.core.record.RecordEvaluator;
 import dev.braid.core.routing.HotSet;
@@ -20,6 +22,7 @@ import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes, routes and combines consecutive records of one partition. Live reading and backfill both
@@ -35,7 +38,7 @@ final class BatchBuilder implements DeltaConsumer {
   private final int blockSize;
   private final KeyRouter router;
   private final PartitionGaps gaps;
-  private final JobPlan plan;
+  private JobPlan plan;
 
   /** All copies of an id must meet in one row of its owner (R17). */
   private final boolean splitsKeys;
@@ -55,7 +58,16 @@ final class BatchBuilder implements DeltaConsumer {
   private HotSetHistory history;
   private PartitionRules rules;
   private InputRules evaluatorRules;
+
+  /** The number of aggregate switches before the offsets that the evaluators are for. */
+  private int reachedSwitchCount;
+
   private RecordEvaluator evaluator;
+
+  /** Takes the records that it can in place of {@link #evaluator}. Null if the plan has none. */
+  private @Nullable ColumnarEvaluator columnar;
+
+  private final int[] columnarSampleBits = new int[ColumnarEvaluator.CAPACITY];
   private long fromOffset;
   private long position;
   private long recordCount;
@@ -86,7 +98,10 @@ final class BatchBuilder implements DeltaConsumer {
     this.splitsKeys = !plan.deduplicates();
     this.rules = PartitionRules.of(topology, partition);
     this.evaluatorRules = rules.getRules(offset);
-    this.evaluator = new RecordEvaluator(plan, evaluatorRules);
+    this.reachedSwitchCount = rules.aggregates().countReachedSwitches(offset);
+    JobPlan offsetPlan = rules.aggregates().selectPlan(plan, offset);
+    this.evaluator = new RecordEvaluator(offsetPlan, evaluatorRules);
+    this.columnar = ColumnarEvaluator.tryCreate(offsetPlan, evaluatorRules);
     this.combiners = new Combiner[topology.plan().views().size()];
     Arrays.setAll(combiners, view -> new Combiner(topology, view));
     this.groups = new DeltaGroup[combiners.length];
@@ -109,14 +124,28 @@ final class BatchBuilder implements DeltaConsumer {
     position = offset;
   }
 
+  /** Returns whether the builder has the row layouts that {@code newRules} need. */
+  boolean canApplyRules(PartitionRules newRules) {
+    return newRules.aggregates().switches().size() == rules.aggregates().switches().size();
+  }
+
   /** Replaces the rules of the topology that the builder was created with. */
   void setRules(PartitionRules newRules) {
     rules = newRules;
   }
 
-  /** Lets the builder find the records that a source of earlier views counts as well. */
+  /**
+   * Lets the builder find the records that a source of earlier views counts as well, and ends the
+   * deltas of dropped views.
+   */
   void setWholeJob(JobTopology wholeJob, TaskId source) {
-    earlierGroups.setJob(wholeJob, source);
+    if (earlierGroups.setJob(wholeJob, source)) {
+      JobPlan current = wholeJob.selectGroup(source.stage()).plan();
+      if (current.computeDroppedViewMask() != plan.computeDroppedViewMask()) {
+        plan = current;
+        replaceEvaluators();
+      }
+    }
   }
 
   /**
@@ -139,7 +168,8 @@ final class BatchBuilder implements DeltaConsumer {
     long memoryBytes =
         sectionBytes.getArray().length
             + 2L * maxRecordBytes
-            + (long) Long.BYTES * sampledTimestamps.length;
+            + (long) Long.BYTES * sampledTimestamps.length
+            + (columnar == null ? 0 : columnar.getMemoryBytes());
     for (int view = 0; view < combiners.length; view++) {
       memoryBytes += combiners[view].getMemoryBytes() + groups[view].getMemoryBytes();
     }
@@ -179,9 +209,10 @@ final class BatchBuilder implements DeltaConsumer {
 
   /** Also stops soon after {@code isOverdue} has become true. */
   void addRecords(RecordBatch records, long endOffset, BooleanSupplier isOverdue) {
-    if (rules.getRules(position) != evaluatorRules) {
+    if (rules.getRules(position) != evaluatorRules
+        || rules.aggregates().countReachedSwitches(position) != reachedSwitchCount) {
       evaluatorRules = rules.getRules(position);
-      evaluator = new RecordEvaluator(plan, evaluatorRules);
+      replaceEvaluators();
     }
     long block = position / blockSize;
     long blockEnd = (block + 1) * blockSize;
@@ -205,6 +236,7 @@ final class BatchBuilder implements DeltaConsumer {
     evaluator.setSchemas(records.schemas());
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
     evaluator.releaseRecords();
+    combineColumnarGroup();
     for (int view = 0; view < groups.length; view++) {
       combineGroup(view);
       combiners[view].markSplitKeys(block);
@@ -213,6 +245,13 @@ final class BatchBuilder implements DeltaConsumer {
     if (position == blockEnd) {
       observer.observeBlockEnd(block, blockRules);
     }
+  }
+
+  private void replaceEvaluators() {
+    reachedSwitchCount = rules.aggregates().countReachedSwitches(position);
+    JobPlan offsetPlan = rules.aggregates().selectPlan(plan, position);
+    evaluator = new RecordEvaluator(offsetPlan, evaluatorRules);
+    columnar = ColumnarEvaluator.tryCreate(offsetPlan, evaluatorRules);
   }
 
   private void limitSamples(long block, InputRules blockRules) {
@@ -242,6 +281,9 @@ final class BatchBuilder implements DeltaConsumer {
         sampleBit = observer.computeSampleBit(offsets[index]);
         sampledTimestamps[sampleCount] = timestamps[index];
         sampleCount += sampleBit;
+        if (tryAddColumnarRecord(records, index)) {
+          continue;
+        }
         String rejection =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],
@@ -267,6 +309,41 @@ final class BatchBuilder implements DeltaConsumer {
     return index;
   }
 
+  private boolean tryAddColumnarRecord(RecordBatch records, int index) {
+    ColumnarEvaluator group = columnar;
+    if (group == null) {
+      return false;
+    }
+    byte[] array = records.valueArrays()[index];
+    if (group.isFull(array)) {
+      combineColumnarGroup();
+    }
+    columnarSampleBits[group.getRecordCount()] = sampleBit;
+    return group.tryAddRecord(array, records.valueStarts()[index], records.valueLengths()[index]);
+  }
+
+  private void combineColumnarGroup() {
+    if (columnar == null || columnar.getRecordCount() == 0) {
+      return;
+    }
+    columnar.evaluateFilters();
+    for (int view = 0; view < groups.length; view++) {
+      if ((onlyView == BackfillTurns.ALL_VIEWS || view == onlyView)
+          && !plan.views().get(view).isDropped()) {
+        combineGroup(view);
+        ColumnarView deltas = columnar.getView(view);
+        DeltaGroup group = groups[view];
+        group.setKeys(deltas, columnar.getArray(), columnarSampleBits);
+        observeGroup(view);
+        if (!isInGap) {
+          addSizeBytes(combiners[view].addColumnarDeltas(group, deltas, hotSet, candidate));
+        }
+        group.clear();
+      }
+    }
+    columnar.clearRecords();
+  }
+
   @Override
   public void acceptDelta(
       int view, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
@@ -287,14 +364,18 @@ final class BatchBuilder implements DeltaConsumer {
 
   private void combineGroup(int view) {
     DeltaGroup group = groups[view];
-    group.hashKeys();
-    if (splitsKeys) {
-      observer.observeSample(view, group, hotSet);
-    }
+    observeGroup(view);
     if (!isInGap) {
       addSizeBytes(combiners[view].addDeltas(group, hotSet, candidate));
     }
     group.clear();
+  }
+
+  private void observeGroup(int view) {
+    groups[view].hashKeys();
+    if (splitsKeys) {
+      observer.observeSample(view, groups[view], hotSet);
+    }
   }
 
   private void addSizeBytes(int byteCount) {

@@ -8,6 +8,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.WindowPlan;
+import dev.braid.core.record.ColumnarView;
 import dev.braid.core.record.PaneTable;
 import dev.braid.core.routing.HotSet;
 import dev.braid.core.routing.KeyRouter;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Combiner {
   private static final int END_OF_LIST = -1;
 
+  /** Denotes the owner itself, whose rows have the hash offset 0. */
+  private static final int NO_CANDIDATE = -1;
+
   /** The typical size of a word of a delta, as a varint. */
   private static final int ENCODED_WORD_BYTES = 2;
 
@@ -36,8 +40,10 @@ final class Combiner {
   private final byte[][] blobBuffer;
   private final int width;
   private final int firstOwner;
+  private final int fanOut;
   private final long[] rowHashes = new long[DeltaGroup.CAPACITY];
   private final int[] order = new int[DeltaGroup.CAPACITY];
+  private final int[] valueOffsets = new int[DeltaGroup.CAPACITY];
   private final ByteWriter entries = new ByteWriter(0);
 
   private final IntArrayList entryStarts = new IntArrayList();
@@ -58,6 +64,7 @@ final class Combiner {
     this.receiverIndex = ReceiverIndex.of(topology);
     this.width = layout.getWidth();
     this.firstOwner = receiverIndex.getReceiver(new TaskId(TaskKind.AGGREGATE, view, 0));
+    this.fanOut = topology.parallelism().fanOut();
     this.table = new RowTable(width);
     this.blobTable = new BlobTable(layout.getBlobCount());
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
@@ -83,7 +90,7 @@ final class Combiner {
 
   long getMemoryBytes() {
     long intCount =
-        order.length + (long) nextRows.elements().length + entryStarts.elements().length;
+        2L * order.length + (long) nextRows.elements().length + entryStarts.elements().length;
     return table.getMemoryBytes()
         + blobTable.getMemoryBytes()
         + entries.getArray().length
@@ -101,36 +108,111 @@ final class Combiner {
    * the others for their owners. Returns about the bytes that this adds to the batch.
    */
   int addDeltas(DeltaGroup group, HotSet hotSet, int candidate) {
-
-    // The table compares the upper half of hashes, so this gives a key one row for each receiver.
-    hotSet.offsetHotHashes(view, group.hashes, group.deltaCount, (candidate + 1L) << 32, rowHashes);
-    table.prefetchKeys(rowHashes, group.deltaCount, order);
+    prefetchRows(group, hotSet, candidate);
     int sizeBytes = 0;
     for (int position = 0; position < group.deltaCount; position++) {
-      sizeBytes += addDelta(group, order[position], candidate);
+      int index = order[position];
+      sizeBytes +=
+          layout.isErased(group.words, index * width)
+              ? addErasure(group, index)
+              : addDelta(group, index, candidate);
+    }
+    return sizeBytes;
+  }
+
+  /** Like {@link #addDeltas}, for a group that has only the keys of {@code deltas}. */
+  int addColumnarDeltas(DeltaGroup group, ColumnarView deltas, HotSet hotSet, int candidate) {
+    prefetchRows(group, hotSet, candidate);
+    byte[] keys = group.getKeyArray();
+    int sizeBytes = 0;
+    for (int position = 0; position < group.deltaCount; position++) {
+      int index = order[position];
+      int row =
+          table.findOrInsertRow(
+              rowHashes[index], keys, group.getKeyOffset(index), group.getKeyLength(index));
+      if (row == nextRows.size()) {
+        sizeBytes += routeNewRow(group, index, candidate);
+      }
+      valueOffsets[index] = table.getValueOffset(row);
+    }
+    deltas.mergeDeltas(keys, valueOffsets, table.getWords());
+    return layout.canErase() ? sizeBytes + applyErasures(group, deltas) : sizeBytes;
+  }
+
+  /** Clears what {@code deltas} has added to erased rows, and then adds its own erasures. */
+  private int applyErasures(DeltaGroup group, ColumnarView deltas) {
+    long[] words = table.getWords();
+    for (int index = 0; index < group.deltaCount; index++) {
+      if (words[valueOffsets[index] + RowLayout.VERSION] > RowLayout.ERASED_VERSION) {
+        layout.eraseWords(words, valueOffsets[index]);
+      }
+    }
+    int sizeBytes = 0;
+    for (int position = 0; position < deltas.getErasureCount(); position++) {
+      sizeBytes += addErasure(group, deltas.getErasureIndex(position));
+    }
+    return sizeBytes;
+  }
+
+  private void prefetchRows(DeltaGroup group, HotSet hotSet, int candidate) {
+    hotSet.offsetHotHashes(
+        view, group.hashes, group.deltaCount, computeHashOffset(candidate), rowHashes);
+    table.prefetchKeys(rowHashes, group.deltaCount, order);
+  }
+
+  /** The table compares the upper half of hashes, so this gives a key one row for each receiver. */
+  private static long computeHashOffset(int candidate) {
+    return (candidate + 1L) << 32;
+  }
+
+  /**
+   * Addresses an erasure to the key's owner and to all its candidates, since the key may once have
+   * been split (R18). It needs no marker, because the owner's copy alone decides the result.
+   */
+  private int addErasure(DeltaGroup group, int index) {
+    byte[] key = group.getKeyArray();
+    int offset = group.getKeyOffset(index);
+    int length = group.getKeyLength(index);
+    int owner = router.getOwnerIndex(key, offset, length);
+    int sizeBytes = 0;
+    for (int candidate = NO_CANDIDATE; candidate < fanOut; candidate++) {
+      long hash = group.hashes[index] + computeHashOffset(candidate);
+      int row = table.findOrInsertRow(hash, key, offset, length);
+      if (row == nextRows.size()) {
+        linkNextRow(
+            candidate == NO_CANDIDATE ? firstOwner + owner : findCandidate(owner, candidate));
+        sizeBytes += length + ENCODED_WORD_BYTES * width;
+      }
+      layout.eraseWords(table.getWords(), table.getValueOffset(row));
     }
     return sizeBytes;
   }
 
   private int addDelta(DeltaGroup group, int index, int candidate) {
-    byte[] key = group.keys.getArray();
-    int offset = group.getKeyOffset(index);
-    int length = group.getKeyLength(index);
-    int row = table.findOrInsertRow(rowHashes[index], key, offset, length);
-    int sizeBytes = 0;
-    if (row == nextRows.size()) {
-      int owner = router.getOwnerIndex(key, offset, length);
-      boolean isHot = rowHashes[index] != group.hashes[index];
-      linkNextRow(isHot ? findCandidate(owner, candidate) : firstOwner + owner);
-      if (isHot) {
-        markers.addSplitRow(row, owner, group.hashes[index]);
-      }
-      sizeBytes = length + ENCODED_WORD_BYTES * width;
-    }
+    int row =
+        table.findOrInsertRow(
+            rowHashes[index],
+            group.getKeyArray(),
+            group.getKeyOffset(index),
+            group.getKeyLength(index));
+    int sizeBytes = row == nextRows.size() ? routeNewRow(group, index, candidate) : 0;
     layout.merge(table.getWords(), table.getValueOffset(row), group.words, index * width);
     return blobBuffer.length == 0
         ? sizeBytes
         : sizeBytes + blobTable.mergeRow(row, group.blobs[index], layout);
+  }
+
+  /** Gives the table's last row its receiver. Returns about the bytes that it adds to the batch. */
+  private int routeNewRow(DeltaGroup group, int index, int candidate) {
+    int row = nextRows.size();
+    int length = group.getKeyLength(index);
+    int owner = router.getOwnerIndex(group.getKeyArray(), group.getKeyOffset(index), length);
+    boolean isHot = rowHashes[index] != group.hashes[index];
+    linkNextRow(isHot ? findCandidate(owner, candidate) : firstOwner + owner);
+    if (isHot) {
+      markers.addSplitRow(row, owner, group.hashes[index]);
+    }
+    return length + ENCODED_WORD_BYTES * width;
   }
 
   /**
@@ -202,7 +284,7 @@ final class Combiner {
       int unusedView, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
     linkNextRow(firstOwner + router.getOwnerIndex(key, offset, length));
     entryStarts.add(entries.size());
-    EntryCodec.writeEntry(entries, key, offset, length, delta, 0, width, blobs);
+    EntryCodec.writeEntry(entries, key, offset, length, delta, 0, layout, blobs);
   }
 
   private void writeMarker(Marker marker, int owner) {
@@ -220,7 +302,7 @@ final class Combiner {
         table.getKeyLength(row),
         table.getWords(),
         table.getValueOffset(row),
-        width,
+        layout,
         blobBuffer);
   }
 }

@@ -41,6 +41,11 @@ record DecodingLimits(
   /** A builder has two buffers for a batch's bytes, and each may have doubled. */
   private static final int BUFFER_BYTES_PER_BATCH_BYTE = 4;
 
+  /** With this much of the area for each multiple, a batch stays below half a region of G1. */
+  private static final long AREA_BYTES_PER_BATCH_FACTOR = 100 << 20;
+
+  private static final int MAX_BATCH_FACTOR = 8;
+
   static DecodingLimits of(TaskContext context, MemoryArea area) {
     TaskSettings settings = context.getSettings();
     MemoryBudget memory = context.getServices().memory();
@@ -53,15 +58,32 @@ record DecodingLimits(
             MAX_PANE_BATCH_BYTES, memory.getLimitBytes(MemoryArea.DECODING) / PANE_BATCH_DIVISOR);
     long inputBytes =
         Math.min(settings.getMaxDecodingJobBytes(), memory.getLimitBytes(area) / INPUT_DIVISOR);
+    int batchFactor =
+        computeBatchFactor(
+            context.getSendIntervals().getFlushIntervalNanos() / settings.flushIntervalNanos(),
+            memory.getLimitBytes(area));
     return new DecodingLimits(
-        settings.maxBatchDeltas(),
-        (int) Math.max(BatchBuilder.DEFAULT_MAX_BATCH_BYTES, usesPanes ? paneBatchBytes : 0),
+        batchFactor * settings.maxBatchDeltas(),
+        (int)
+            Math.max(
+                (long) batchFactor * BatchBuilder.DEFAULT_MAX_BATCH_BYTES,
+                usesPanes ? paneBatchBytes : 0),
         (int)
             Math.min(
                 MAX_OVERRUN_BYTES,
                 Math.max(MIN_OVERRUN_BYTES, memory.getLimitBytes(MemoryArea.DECODING))),
         inputBytes,
         Math.min(inputBytes / 2, (long) OUTPUT_FRAME_COUNT * settings.maxFrameBytes()));
+  }
+
+  /**
+   * A full batch is sent before its tick, in a TCP segment of its own to every worker. So batches
+   * grow by the {@code intervalFactor} of a large job, if memory permits. See
+   * journal/slow-sources.md.
+   */
+  static int computeBatchFactor(long intervalFactor, long areaBytes) {
+    long memoryFactor = Math.min(MAX_BATCH_FACTOR, areaBytes / AREA_BYTES_PER_BATCH_FACTOR);
+    return (int) Math.max(1, Math.min(intervalFactor, memoryFactor));
   }
 
   /** Returns what a running job needs beside its records: its builder and its output. */

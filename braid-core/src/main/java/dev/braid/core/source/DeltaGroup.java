@@ -2,8 +2,11 @@ package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.record.ColumnarEvaluator;
+import dev.braid.core.record.ColumnarView;
 import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some consecutive deltas of one view that are not combined yet. Each stage handles the whole group
@@ -11,12 +14,11 @@ import java.util.Arrays;
  * (journal/cost-per-event.md).
  */
 final class DeltaGroup {
-  static final int CAPACITY = 256;
+  static final int CAPACITY = ColumnarEvaluator.CAPACITY;
 
   /** A group of long keys, wide rows or large blobs is full at this size. */
   private static final int MAX_BYTES = 32 << 10;
 
-  final ByteWriter keys = new ByteWriter(0);
   final long[] hashes = new long[CAPACITY];
   final long[] words;
   final byte[][][] blobs;
@@ -28,7 +30,13 @@ final class DeltaGroup {
   int sampleCount;
 
   private final int width;
-  private final int[] keyOffsets = new int[CAPACITY + 1];
+  private final ByteWriter copiedKeys = new ByteWriter(0);
+  private final int[] keyOffsets = new int[CAPACITY];
+  private final int[] keyLengths = new int[CAPACITY];
+
+  /** The array of the records, while the keys are not copies. */
+  private byte @Nullable [] recordArray;
+
   private int sizeBytes;
 
   DeltaGroup(RowLayout layout) {
@@ -41,8 +49,9 @@ final class DeltaGroup {
   boolean addDelta(
       byte[] key, int offset, int length, long[] delta, byte[][] deltaBlobs, int sampleBit) {
     int index = deltaCount++;
-    keys.writeBytes(key, offset, length);
-    keyOffsets[index + 1] = keys.size();
+    keyOffsets[index] = copiedKeys.size();
+    keyLengths[index] = length;
+    copiedKeys.writeBytes(key, offset, length);
     System.arraycopy(delta, 0, words, index * width, width);
     sampledIndexes[sampleCount] = index;
     sampleCount += sampleBit;
@@ -56,16 +65,39 @@ final class DeltaGroup {
     return deltaCount == CAPACITY || sizeBytes >= MAX_BYTES;
   }
 
+  /**
+   * Fills the empty group with the keys of {@code view}'s deltas, but not with their words. {@code
+   * sampleBits} has a 0 or 1 for each of the records, which lie in {@code records}.
+   */
+  void setKeys(ColumnarView view, byte[] records, int[] sampleBits) {
+    recordArray = records;
+    deltaCount = view.getDeltaCount();
+    int sampledCount = 0;
+    for (int index = 0; index < deltaCount; index++) {
+      int row = view.getRow(index);
+      keyOffsets[index] = view.getKeyOffset(row);
+      keyLengths[index] = view.getKeyLength(row);
+      sampledIndexes[sampledCount] = index;
+      sampledCount += sampleBits[row];
+    }
+    sampleCount = sampledCount;
+  }
+
   long getMemoryBytes() {
-    return keys.getArray().length
+    return copiedKeys.getArray().length
         + (long) Long.BYTES * (hashes.length + words.length + blobs.length)
-        + (long) Integer.BYTES * (sampledIndexes.length + keyOffsets.length);
+        + (long) Integer.BYTES * (sampledIndexes.length + keyOffsets.length + keyLengths.length);
   }
 
   void hashKeys() {
+    byte[] keys = getKeyArray();
     for (int index = 0; index < deltaCount; index++) {
-      hashes[index] = KeyHash.hashKey(keys.getArray(), getKeyOffset(index), getKeyLength(index));
+      hashes[index] = KeyHash.hashKey(keys, keyOffsets[index], keyLengths[index]);
     }
+  }
+
+  byte[] getKeyArray() {
+    return recordArray != null ? recordArray : copiedKeys.getArray();
   }
 
   int getKeyOffset(int index) {
@@ -73,16 +105,18 @@ final class DeltaGroup {
   }
 
   int getKeyLength(int index) {
-    return keyOffsets[index + 1] - keyOffsets[index];
+    return keyLengths[index];
   }
 
   byte[] copyKey(int index) {
-    return Arrays.copyOfRange(keys.getArray(), keyOffsets[index], keyOffsets[index + 1]);
+    return Arrays.copyOfRange(
+        getKeyArray(), keyOffsets[index], keyOffsets[index] + keyLengths[index]);
   }
 
   void clear() {
     Arrays.fill(blobs, null);
-    keys.clear();
+    copiedKeys.clear();
+    recordArray = null;
     deltaCount = 0;
     sampleCount = 0;
     sizeBytes = 0;

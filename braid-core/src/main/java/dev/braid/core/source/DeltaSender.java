@@ -81,6 +81,11 @@ final class DeltaSender {
     header = null;
   }
 
+  /** Makes the next frame take the current {@link SourceProgress}. */
+  void invalidateHeader() {
+    header = null;
+  }
+
   /** Returns where the last batch ends. */
   long getEndOffset() {
     return endOffset;

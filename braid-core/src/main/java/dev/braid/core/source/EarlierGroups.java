@@ -10,7 +10,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.record.RecordEvaluator;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +39,14 @@ final class EarlierGroups {
     static final Overlap NONE = new Overlap(Outcome.UNCOUNTED, Outcome.UNCOUNTED);
   }
 
+  private record EvaluatorKey(InputRules rules, int reachedSwitchCount) {}
+
   private static final class Group {
     private final JobTopology topology;
     private final long startOffset;
     private final PartitionRules rules;
     private final PartitionGaps gaps;
-    private final Map<InputRules, RecordEvaluator> evaluators = new EnumMap<>(InputRules.class);
+    private final Map<EvaluatorKey, RecordEvaluator> evaluators = new HashMap<>();
 
     Group(JobTopology topology, int partition) {
       this.topology = topology;
@@ -59,17 +61,25 @@ final class EarlierGroups {
       if (offset < startOffset || gaps.skipOmitted(offset) > offset) {
         return Overlap.NONE;
       }
-      Outcome outcome = applyRules(records, index, rules.getRules(offset));
-      Outcome alternative =
-          rules.isSwitchPending() ? applyRules(records, index, rules.laterRules()) : outcome;
+      Outcome outcome = applyRules(records, index, rules.getRules(offset), offset);
+      Outcome alternative = outcome;
+      if (rules.isSwitchPending()) {
+        alternative = applyRules(records, index, rules.laterRules(), offset);
+      } else if (rules.aggregates().awaitsProposal()) {
+        alternative = applyRules(records, index, rules.getRules(offset), Long.MAX_VALUE);
+      }
       return new Overlap(outcome.intersectWith(alternative), outcome.unionWith(alternative));
     }
 
-    private Outcome applyRules(RecordBatch records, int index, InputRules recordRules) {
+    private Outcome applyRules(
+        RecordBatch records, int index, InputRules recordRules, long planOffset) {
       try {
         RecordEvaluator evaluator =
             evaluators.computeIfAbsent(
-                recordRules, version -> new RecordEvaluator(topology.plan(), version));
+                new EvaluatorKey(recordRules, rules.aggregates().countReachedSwitches(planOffset)),
+                key ->
+                    new RecordEvaluator(
+                        rules.aggregates().selectPlan(topology.plan(), planOffset), recordRules));
         evaluator.setSchemas(records.schemas());
         String reason =
             evaluator.evaluateRecord(
@@ -90,16 +100,23 @@ final class EarlierGroups {
   private final List<Group> groups = new ArrayList<>(0);
   private @Nullable JobTopology job;
 
-  /** Selects the groups before that of {@code source}. {@code wholeJob} has all groups. */
+  /**
+   * Selects the active groups before that of {@code source}. {@code wholeJob} has all groups.
+   * Returns whether it differs from the last one.
+   */
   @SuppressWarnings("ReferenceEquality")
-  void setJob(JobTopology wholeJob, TaskId source) {
-    if (wholeJob != job) {
-      job = wholeJob;
-      groups.clear();
-      for (int group = 0; group < source.stage(); group++) {
+  boolean setJob(JobTopology wholeJob, TaskId source) {
+    if (wholeJob == job) {
+      return false;
+    }
+    job = wholeJob;
+    groups.clear();
+    for (int group : wholeJob.listActiveGroups()) {
+      if (group < source.stage()) {
         groups.add(new Group(wholeJob.selectGroup(group), source.index()));
       }
     }
+    return true;
   }
 
   /** Returns how any of the earlier groups counts the record at {@code index}. */

@@ -15,7 +15,7 @@ import java.util.OptionalLong;
  * derives the source's head, and whether every receiver has saved it. See journal/skips.md.
  */
 final class InputHalt {
-  private final Diagnosis loss;
+  private Diagnosis loss;
   private final ReceiverIndex index;
   private final Parallelism parallelism;
   private final int epoch;
@@ -59,11 +59,27 @@ final class InputHalt {
     // A receiver that has never got a record has nothing to save.
     Arrays.fill(retainedCursors, startOffset);
     maybeRecountReceivers();
+    excludeViews(context.getTopology().plan().computeDroppedViewMask());
+  }
+
+  /** Ends the wait for the receivers of the dropped views in {@code viewMask}. */
+  void excludeViews(long viewMask) {
+    index.selectReceivers(viewMask).stream()
+        .forEach(receiver -> recordReceiver(receiver, Long.MAX_VALUE, 0, /* isRecovered= */ true));
   }
 
   /** Returns whether the source still sends the records that it has read. */
   boolean isServing() {
     return isServing;
+  }
+
+  Diagnosis getLoss() {
+    return loss;
+  }
+
+  /** Takes the finding that the loss begins earlier than the leader epochs show. */
+  void replaceLoss(Diagnosis mismatch) {
+    loss = mismatch;
   }
 
   void stopServing() {
@@ -76,17 +92,24 @@ final class InputHalt {
       return;
     }
     for (int receiver : index.listCoveredReceivers(parallelism, header)) {
-      recordReceiver(receiver, status);
+      recordReceiver(
+          receiver, status.retainedCursor(), status.getAppliedOffset(), isCoveredByCursor(status));
     }
   }
 
-  private void recordReceiver(int receiver, DeltaStatus status) {
-    if (retainedCursors[receiver] < countedHead && status.retainedCursor() >= countedHead) {
+  /** An owner that has recovered after the truncation may have published more than its cursor. */
+  private boolean isCoveredByCursor(DeltaStatus status) {
+    return !status.isRecovering() && !(loss.isTruncation() && status.isAwaitingChecks());
+  }
+
+  private void recordReceiver(
+      int receiver, long retainedCursor, long appliedOffset, boolean isRecovered) {
+    if (retainedCursors[receiver] < countedHead && retainedCursor >= countedHead) {
       savedReceiverCount++;
     }
-    retainedCursors[receiver] = Math.max(retainedCursors[receiver], status.retainedCursor());
-    sentOffset = Math.max(sentOffset, status.getAppliedOffset());
-    if (!status.isRecovering()) {
+    retainedCursors[receiver] = Math.max(retainedCursors[receiver], retainedCursor);
+    sentOffset = Math.max(sentOffset, appliedOffset);
+    if (isRecovered) {
       recoveredReceivers.set(receiver);
     }
     if (recoveredReceivers.nextClearBit(0) == index.size()) {

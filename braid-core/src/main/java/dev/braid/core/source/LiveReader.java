@@ -73,6 +73,11 @@ final class LiveReader {
     return window.getPassedChecksum();
   }
 
+  /** See {@link RecordWindow#getPolledChecksum}. */
+  BatchChecksum getPolledChecksum() {
+    return window.getPolledChecksum();
+  }
+
   long getRecordCount() {
     return recordCount + chunkRecordCount;
   }
@@ -117,7 +122,7 @@ final class LiveReader {
   /** Takes the stored switch, which lies at or after the position. */
   void setRules(PartitionRules newRules) {
     rules = newRules;
-    if (builder != null) {
+    if (builder != null && builder.canApplyRules(rules)) {
       builder.setRules(rules);
     }
     // The pipeline's decoders, and the chunks that they have started, would apply the old rules to
@@ -166,7 +171,10 @@ final class LiveReader {
     chunk.batches().forEach(sender::sendBatch);
     clocks.observeRecords(window, position, sender.getEndOffset());
     observer.appendBlocks(
-        chunk.observer(), position / blockSize, sender.getEndOffset() / blockSize);
+        chunk.observer(),
+        position / blockSize,
+        sender.getEndOffset() / blockSize,
+        context.getTopology().plan().computeDroppedViewMask());
     if (builder != null) {
       builder.seek(observer, observer.getHistory(), sender.getEndOffset());
     }
@@ -175,6 +183,10 @@ final class LiveReader {
   }
 
   private BatchBuilder openBuilder() {
+    if (builder != null && !builder.canApplyRules(rules)) {
+      flushBatch(context.getNanos());
+      builder = null;
+    }
     if (builder == null) {
       builder =
           new BatchBuilder(

@@ -55,8 +55,8 @@ final class PartitionObserver {
   }
 
   /** Takes what {@code other} has observed in the blocks {@code [firstBlock, endBlock)}. */
-  void appendBlocks(PartitionObserver other, long firstBlock, long endBlock) {
-    detector.appendBlocks(other.detector, firstBlock, endBlock);
+  void appendBlocks(PartitionObserver other, long firstBlock, long endBlock, long droppedViewMask) {
+    detector.appendBlocks(other.detector, firstBlock, endBlock, droppedViewMask);
     rejections.appendHistory(other.rejections);
     previousHotKeys = other.previousHotKeys;
   }

@@ -6,6 +6,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.Shard;
+import java.util.BitSet;
 
 /** Numbers a source's receivers: for each view, its aggregate tasks and then its partial tasks. */
 public record ReceiverIndex(int firstView, int viewCount, int aggregateCount, int partialCount) {
@@ -49,6 +50,16 @@ public record ReceiverIndex(int firstView, int viewCount, int aggregateCount, in
     return index < aggregateCount
         ? new TaskId(TaskKind.AGGREGATE, view, index)
         : new TaskId(TaskKind.PARTIAL, view, index - aggregateCount);
+  }
+
+  /** Returns the receivers of the views in {@code viewMask}, in which bit 0 is the first view. */
+  BitSet selectReceivers(long viewMask) {
+    BitSet receivers = new BitSet(0);
+    for (long remaining = viewMask; remaining != 0; remaining &= remaining - 1) {
+      int view = Long.numberOfTrailingZeros(remaining);
+      receivers.set(view * countTasksPerView(), (view + 1) * countTasksPerView());
+    }
+    return receivers;
   }
 
   boolean isAggregate(int receiver) {

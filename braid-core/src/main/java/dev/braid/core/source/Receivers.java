@@ -56,6 +56,10 @@ final class Receivers {
   /** The receivers that replay what their lost checkpoints had covered, until they are live. */
   private final BitSet restoringReceivers = new BitSet(0);
 
+  /** The receivers of dropped views, which are never served and need no offset. */
+  private BitSet droppedReceivers = new BitSet(0);
+
+  private long droppedViewMask;
   private final LeaderEpochHistory leaderEpochs;
   private final long[] cursors;
 
@@ -97,6 +101,29 @@ final class Receivers {
     this.sentBytes = new int[index.size()];
     this.creditBytes = new int[index.size()];
     this.heardMillis = new int[index.size()];
+    adoptDroppedViews();
+  }
+
+  /**
+   * Must be called with each new topology, because batches then lack the deltas of its dropped
+   * views. Returns whether a view was dropped since the last call.
+   */
+  boolean adoptDroppedViews() {
+    long viewMask = context.getTopology().plan().computeDroppedViewMask();
+    if (viewMask == droppedViewMask) {
+      return false;
+    }
+    droppedViewMask = viewMask;
+    droppedReceivers = index.selectReceivers(viewMask);
+    for (int receiver : droppedReceivers.stream().toArray()) {
+      if (isSubscribed(receiver)) {
+        unsubscribe(receiver);
+      }
+      retainedCursors[receiver] = Long.MAX_VALUE;
+      backupCursors[receiver] = DeltaStatus.NO_BACKUP;
+      pendingBackupCursors[receiver] = DeltaStatus.NO_BACKUP;
+    }
+    return true;
   }
 
   int size() {
@@ -106,6 +133,9 @@ final class Receivers {
   /** Records a status. Returns the receiver if it has opened a subscription, and otherwise -1. */
   int recordStatus(Message message) {
     int receiver = index.getReceiver(message.header().sender());
+    if (droppedReceivers.get(receiver)) {
+      return -1;
+    }
     DeltaStatus status = DeltaStatus.readFrom(message.payload());
     boolean wasSubscribed = isSubscribed(receiver);
     Subscribers.Match match =
@@ -267,7 +297,10 @@ final class Receivers {
   Optional<LongStream> streamBackupCursors() {
     return Arrays.stream(backupCursors).anyMatch(cursor -> cursor == UNKNOWN_CURSOR)
         ? Optional.empty()
-        : Optional.of(Arrays.stream(backupCursors));
+        : Optional.of(
+            IntStream.range(0, size())
+                .filter(receiver -> !droppedReceivers.get(receiver))
+                .mapToLong(receiver -> backupCursors[receiver]));
   }
 
   /** Returns the known cursors of the backups and of their replacements that are being copied. */

@@ -19,15 +19,22 @@ final class RecordWindow {
 
   private final RecordReader reader;
   private final LeaderEpochHistory leaderEpochs;
+  private final FirstBatches firstBatches;
   private final PoolAccount memory;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
   private long endOffset;
   private boolean isReadingAhead;
   private BatchChecksum passedChecksum = BatchChecksum.NONE;
+  private BatchChecksum polledChecksum = BatchChecksum.NONE;
 
   /** {@code reader} starts at {@code offset}. */
   RecordWindow(
-      RecordReader reader, LeaderEpochHistory leaderEpochs, long offset, PoolAccount memory) {
+      RecordReader reader,
+      LeaderEpochHistory leaderEpochs,
+      FirstBatches firstBatches,
+      long offset,
+      PoolAccount memory) {
+    this.firstBatches = firstBatches;
     this.memory = memory;
     this.reader = reader;
     this.leaderEpochs = leaderEpochs;
@@ -37,6 +44,11 @@ final class RecordWindow {
   /** Returns the checksum of a Kafka batch shortly before the source's position, if it has one. */
   BatchChecksum getPassedChecksum() {
     return passedChecksum;
+  }
+
+  /** Returns the checksum of a Kafka batch at or beyond the last polled record, if it has one. */
+  BatchChecksum getPolledChecksum() {
+    return polledChecksum;
   }
 
   long getEndOffset() {
@@ -71,6 +83,7 @@ final class RecordWindow {
     RecordBatch batch = reader.pollBatch();
     if (batch != null) {
       leaderEpochs.appendBatch(batch);
+      firstBatches.recordBatch(reader.getFirstChecksum());
       Entry previous = entries.peekLast();
       Entry entry =
           new Entry(
@@ -82,6 +95,7 @@ final class RecordWindow {
         isReadingAhead = true;
       }
       entries.add(entry);
+      polledChecksum = polledChecksum.selectLater(entry.checksum());
       endOffset = batch.toOffset();
     }
     return batch;

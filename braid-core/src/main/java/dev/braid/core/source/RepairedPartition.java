@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
@@ -39,16 +40,28 @@ public final class RepairedPartition implements InputPartition {
     return openReader(offset, lastLeaderEpoch, BatchChecksum.NONE, onAvailable);
   }
 
-  /** A batch before the end of a gap may be among the records whose loss was accepted. */
   @Override
   public RecordReader openReader(
       long offset, int lastLeaderEpoch, BatchChecksum lastBatch, Runnable onAvailable) {
-    long lastOffset = lastBatch.lastOffset();
-    BatchChecksum kafkaBatch =
-        gaps.listGaps().stream().anyMatch(gap -> lastOffset < gap.toOffset())
-            ? BatchChecksum.NONE
-            : lastBatch.withLastOffset(JobOffsets.toKafkaOffset(lastOffset));
-    return new Reader(offset, lastLeaderEpoch, kafkaBatch, onAvailable);
+    return new Reader(offset, lastLeaderEpoch, convertChecksum(lastBatch), onAvailable);
+  }
+
+  @Override
+  public void requestBatchStatus(BatchChecksum checksum, Callback<BatchStatus> callback) {
+    BatchChecksum kafkaBatch = convertChecksum(checksum);
+    if (kafkaBatch.isNone()) {
+      callback.handleSuccess(BatchStatus.DELETED);
+    } else {
+      input.requestBatchStatus(kafkaBatch, callback);
+    }
+  }
+
+  /** A batch of an earlier generation may be among the records whose loss was accepted. */
+  private BatchChecksum convertChecksum(BatchChecksum checksum) {
+    return checksum.isNone()
+            || JobOffsets.getGeneration(checksum.lastOffset()) != gaps.getGeneration()
+        ? BatchChecksum.NONE
+        : checksum.withLastOffset(JobOffsets.toKafkaOffset(checksum.lastOffset()));
   }
 
   @Override
@@ -115,8 +128,19 @@ public final class RepairedPartition implements InputPartition {
 
     @Override
     public BatchChecksum getLastChecksum() {
-      BatchChecksum checksum =
-          kafkaReader == null ? BatchChecksum.NONE : kafkaReader.getLastChecksum();
+      return kafkaReader == null
+          ? BatchChecksum.NONE
+          : addGeneration(kafkaReader.getLastChecksum());
+    }
+
+    @Override
+    public BatchChecksum getFirstChecksum() {
+      return kafkaReader == null
+          ? BatchChecksum.NONE
+          : addGeneration(kafkaReader.getFirstChecksum());
+    }
+
+    private BatchChecksum addGeneration(BatchChecksum checksum) {
       long shift = nextOffset - JobOffsets.toKafkaOffset(nextOffset);
       return checksum.isNone() ? checksum : checksum.withLastOffset(checksum.lastOffset() + shift);
     }

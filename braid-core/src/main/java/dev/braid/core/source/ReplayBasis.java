@@ -37,6 +37,7 @@ public record ReplayBasis(
             List.of(),
             0,
             0,
+            null,
             Map.of()),
         UNKNOWN_TRIM_OFFSET,
         HotSetHistory.createEmpty(),

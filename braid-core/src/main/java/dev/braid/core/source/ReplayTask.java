@@ -7,7 +7,9 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.channel.SourceProgress;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -15,6 +17,8 @@ import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.task.TaskContext;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,11 @@ public final class ReplayTask implements Backfill.Listener {
   private final InputPartition input;
   private final PartitionMonitor monitor;
   private final OutputBuffer buffer;
+  private final ChecksumCheck checksums;
+
+  /** The selected receivers among those whose status {@link #checksums} withholds. */
+  private final Set<TaskId> selectedReceivers = new HashSet<>();
+
   private @Nullable Output output;
   private long firstServableOffset;
   private boolean isTrimOffsetKnown;
@@ -88,6 +97,15 @@ public final class ReplayTask implements Backfill.Listener {
             gaps,
             this::handleOffsets);
     this.buffer = new OutputBuffer(context.openMemoryAccount(MemoryArea.OUTPUT_BUFFERS));
+    this.checksums =
+        new ChecksumCheck(
+            context,
+            input,
+            message ->
+                offerStatus(
+                    message,
+                    DeltaStatus.readFrom(message.copyPayload().payload()),
+                    selectedReceivers.remove(message.header().sender())));
     this.firstServableOffset = basis.trimOffset();
     this.isTrimOffsetKnown = firstServableOffset != ReplayBasis.UNKNOWN_TRIM_OFFSET;
     this.highestSeenOffset = basis.progress().head();
@@ -98,6 +116,15 @@ public final class ReplayTask implements Backfill.Listener {
    * isSelected}. Returns whether this task is now responsible for the subscription.
    */
   public boolean offerStatus(Message message, DeltaStatus status, boolean isSelected) {
+    if (checksums.withholdStatus(message, status)) {
+      boolean isServable = isSelected && status.cursor() >= firstServableOffset;
+      if (isServable) {
+        selectedReceivers.add(message.header().sender());
+      } else {
+        selectedReceivers.remove(message.header().sender());
+      }
+      return isServable;
+    }
     recordCursor(status.cursor(), status.leaderEpoch());
     recordCursor(status.getAppliedOffset(), status.getAppliedLeaderEpoch());
     evidence.recordStatus(message.header(), status);
@@ -119,14 +146,22 @@ public final class ReplayTask implements Backfill.Listener {
 
   /** Does a bounded amount of work, and returns the time of the next call. */
   public long step(long nowNanos) {
-    long deadline = monitor.step(nowNanos, highestSeenOffset);
+    long deadline = Math.min(checksums.step(nowNanos), monitor.step(nowNanos, highestSeenOffset));
     updateTruncationStatus();
     if (output != null) {
       deadline = Math.min(deadline, output.sender().step(nowNanos));
       deadline = Math.min(deadline, output.backfill().step(nowNanos));
+      // The header has the checksum of the last record that the backfill has read.
+      output.sender().invalidateHeader();
       buffer.evictOverBudget();
     }
     return deadline;
+  }
+
+  public void handlePlacement() {
+    if (receivers.adoptDroppedViews()) {
+      evidence.adoptDroppedViews();
+    }
   }
 
   /** Returns the highest offset to which this task has advanced a receiver, or zero. */
@@ -156,6 +191,13 @@ public final class ReplayTask implements Backfill.Listener {
           Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
     }
     basis.leaderEpochs().insertRange(batch.fromOffset(), batch.toOffset(), batch.leaderEpoch());
+  }
+
+  @Override
+  public BatchChecksum getKnownBatch() {
+    SourceChecksum sourceChecksum = basis.progress().checksum();
+    BatchChecksum batch = checksums.getLastPresentBatch();
+    return sourceChecksum == null ? batch : batch.selectLater(sourceChecksum.batch());
   }
 
   @Override
@@ -253,6 +295,10 @@ public final class ReplayTask implements Backfill.Listener {
         evidence.listSilentPartialTasks(),
         evidence.getCheckProgressCount(),
         replayNumber,
+        output == null
+            ? null
+            : SourceChecksum.ofBatch(
+                SourceChecksum.REPLAY_EPOCH, output.backfill().getPolledChecksum()),
         last.eventTimes());
   }
 }

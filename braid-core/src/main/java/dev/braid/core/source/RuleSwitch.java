@@ -6,10 +6,10 @@ import dev.braid.core.task.TaskContext;
 import java.util.function.Consumer;
 
 /**
- * A source's part in the switch of a stored job to the current input rules (R1). The source
- * proposes an offset that no epoch has read past, and waits there until the coordinators have
- * stored a switch. So no offset is ever read under two versions of the rules. See
- * journal/input-rule-switch.md.
+ * A source's part in the switch of a stored job to the current input rules, or to appended
+ * aggregates (R1). The source proposes an offset that no epoch has read past, and waits there until
+ * the coordinators have stored a switch. So no offset is ever read under two versions of the rules.
+ * See journal/input-rule-switch.md.
  */
 final class RuleSwitch {
   private static final long NO_PROPOSAL = Long.MAX_VALUE;
@@ -31,7 +31,7 @@ final class RuleSwitch {
 
   /** Returns the first offset whose rules this epoch does not know. */
   long getReadLimit() {
-    return rules.isSwitchPending() ? proposedOffset : Long.MAX_VALUE;
+    return proposedOffset;
   }
 
   /**
@@ -42,7 +42,7 @@ final class RuleSwitch {
    * @param position the first offset that this epoch has not read
    */
   void maybeProposeSwitch(long endOffset, long position) {
-    if (!rules.isSwitchPending()) {
+    if (rules.findAwaitedSwitch() < 0) {
       return;
     }
     if (proposedOffset == NO_PROPOSAL) {
@@ -50,13 +50,20 @@ final class RuleSwitch {
     }
     onProposal.accept(
         new SwitchProposal(
-            context.getTopology().id(), context.getId(), context.getEpoch(), proposedOffset));
+            context.getTopology().id(),
+            context.getId(),
+            context.getEpoch(),
+            proposedOffset,
+            rules.findAwaitedSwitch()));
   }
 
-  /** Returns whether the context's new placement is the first that has the stored switch. */
+  /** Returns whether the context's new placement has changed the rules. */
   boolean adoptStoredSwitch() {
     PartitionRules previous = rules;
     rules = PartitionRules.of(context.getTopology(), context.getId().index());
+    if (rules.findAwaitedSwitch() != previous.findAwaitedSwitch()) {
+      proposedOffset = NO_PROPOSAL;
+    }
     return !rules.equals(previous);
   }
 }

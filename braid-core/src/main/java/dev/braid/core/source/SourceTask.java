@@ -5,9 +5,11 @@ import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.runtime.Clock;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.BatchChecksum;
@@ -80,6 +82,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final Backfill backfill;
   private final PartitionMonitor monitor;
   private final InputHealth health;
+  private final ChecksumCheck checksums;
+  private final FirstBatches firstBatches;
+  private final SiblingSources siblings;
+  private final long restoredPosition;
+  private final BatchChecksum restoredChecksum;
   private long inheritedLimit;
 
   /** The position of an empty state that has replaced unreadable checkpoints, or -1. */
@@ -167,6 +174,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.input =
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
     this.capturedChecksum = metadata.lastBatch();
+    this.firstBatches = new FirstBatches(metadata.firstBatches());
     RecordReader records =
         input.openReader(
             position,
@@ -187,7 +195,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         new LiveReader(
             context,
             new RecordWindow(
-                records, leaderEpochs, position, context.openMemoryAccount(MemoryArea.DECODING)),
+                records,
+                leaderEpochs,
+                firstBatches,
+                position,
+                context.openMemoryAccount(MemoryArea.DECODING)),
             observer,
             clocks,
             sender,
@@ -203,6 +215,17 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             ? Math.max(0, leaderEpochs.createCheck().leaderEpoch())
             : metadata.checkedLeaderEpoch();
     this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, TruncationStatus.CHECKING);
+    this.checksums = new ChecksumCheck(context, input, this::handleMessage);
+    checksums.trustOwnEpoch();
+
+    this.siblings =
+        new SiblingSources(
+            context,
+            needsReply ->
+                evidence.createReport(
+                    needsReply, context.getPlacement().findInputLoss(context.getId()).isPresent()));
+    this.restoredPosition = position;
+    this.restoredChecksum = capturedChecksum;
     this.storedHead = findStoredHead();
     if (EmitLimit.isFinalLimit(inheritedLimit, position)) {
       finalHead = position;
@@ -238,17 +261,24 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       }
       return;
     }
+    if (message.header().type() == MessageType.SIBLING_REPORT) {
+      siblings.handleReport(message);
+      return;
+    }
     if (message.header().type() != MessageType.DELTA_STATUS) {
       throw new FormatException("a source task got a message of type " + message.header().type());
     }
+    DeltaStatus status = DeltaStatus.readFrom(message.copyPayload().payload());
+    if ((halt == null || halt.isServing()) && checksums.withholdStatus(message, status)) {
+      return;
+    }
     if (halt != null) {
-      halt.recordStatus(message.header(), DeltaStatus.readFrom(message.copyPayload().payload()));
+      halt.recordStatus(message.header(), status);
       if (!halt.isServing()) {
         return;
       }
     } else if (!evidence.isFinal()) {
-      evidence.recordStatus(
-          message.header(), DeltaStatus.readFrom(message.copyPayload().payload()));
+      evidence.recordStatus(message.header(), status);
       updateTruncationStatus();
     }
     sender.handleStatus(message);
@@ -256,6 +286,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   @Override
   public void handlePlacement() {
+    if (receivers.adoptDroppedViews()) {
+      evidence.adoptDroppedViews();
+      if (halt != null) {
+        halt.excludeViews(context.getTopology().plan().computeDroppedViewMask());
+      }
+    }
     storedHead = findStoredHead();
     emitLimit.releaseLimits(getReleasedLimit(), reader.getPosition());
     if (ruleSwitch.adoptStoredSwitch()) {
@@ -266,11 +302,14 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public long step(long nowNanos) {
     if (halt != null) {
-      return halt.isServing() ? serveReadRecords(nowNanos) : Clock.NEVER;
+      return stepHalted(halt, nowNanos);
     }
 
     long deadline = readRecords(nowNanos) ? nowNanos : Clock.NEVER;
     deadline = Math.min(deadline, reader.step(nowNanos));
+
+    checksums.recordReadOffset(getKnownBatch().lastOffset());
+    deadline = Math.min(deadline, Math.min(checksums.step(nowNanos), checkSiblings(nowNanos)));
     if (!isCurrent
         && isPublishing()
         && monitor.hasReachedRecentEnd(sender.getEndOffset(), nowNanos)) {
@@ -390,8 +429,14 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   public boolean tryHalt(Diagnosis diagnosis) {
     if (halt != null) {
       halt.stopServing();
+      if (BatchChecksum.isMismatch(diagnosis)) {
+        halt.replaceLoss(describeLoss(diagnosis));
+      }
     } else if (sender.isStarted()) {
       halt = createHalt(diagnosis);
+      if (halt.getLoss().isTruncation()) {
+        firstBatches.listBatches().forEach(checksums::addBatch);
+      }
       sender.requestNotices();
     }
     return halt != null;
@@ -404,7 +449,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     }
     boolean needsCheckpoint =
         halt.isServing() && reader.isConsistent() && reader.getPosition() > retained.position();
-    return Optional.of(halt.describeLoss(!needsCheckpoint));
+    return Optional.of(halt.describeLoss(!needsCheckpoint && isLossConfirmed(halt.getLoss())));
   }
 
   @Override
@@ -471,6 +516,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         leaderEpochs.captureState(),
         capturedLeaderEpoch,
         capturedChecksum,
+        firstBatches.listBatches(),
         clocks.captureState());
   }
 
@@ -485,6 +531,11 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public void checkBatch(RecordBatch batch) {
     leaderEpochs.checkBatch(batch);
+  }
+
+  @Override
+  public BatchChecksum getKnownBatch() {
+    return restoredChecksum.selectLater(reader.getPolledChecksum());
   }
 
   @Override
@@ -520,7 +571,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     Diagnosis loss =
         monitor.hasUncheckedLoss() ? getStoredLoss().diagnosis() : describeLoss(diagnosis);
     long earlierHead = Math.min(finalHead, storedHead);
-    if (isPublishing() && evidence.isExcluded()) {
+    if (isPublishing() && evidence.isExcluded() && findSiblingLoss().isEmpty()) {
       // Until then, Kafka's end offset may precede records that were published and lost.
       earlierHead = Math.min(earlierHead, initialHead);
     }
@@ -563,7 +614,68 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         Diagnosis.HeadStatus.UNKNOWN);
   }
 
-  /** The step of a halted source. Returns the time of the next call. */
+  /** Returns the time of the next call. */
+  private long stepHalted(InputHalt current, long nowNanos) {
+    long deadline = current.isServing() ? serveReadRecords(nowNanos) : Clock.NEVER;
+    if (!BatchChecksum.isMismatch(current.getLoss())) {
+      deadline = Math.min(deadline, checksums.step(nowNanos));
+    }
+    return isLossConfirmed(current.getLoss())
+        ? deadline
+        : Math.min(deadline, siblings.requestReports(nowNanos));
+  }
+
+  /**
+   * Returns whether a skip would hide nothing: the truncation begins where the leader epochs show
+   * it, and no other source of the partition still needs this one's finding (R14).
+   */
+  private boolean isLossConfirmed(Diagnosis loss) {
+    return !loss.isTruncation()
+        || BatchChecksum.isMismatch(loss)
+        || (!checksums.hasPendingLookups()
+            && siblings.findSettledLeaderEpoch() > loss.lastRead().leaderEpoch());
+  }
+
+  /** Stops the source if an owner may have published records that a sibling has found lost. */
+  private long checkSiblings(long nowNanos) {
+    if (!evidence.dependsOnSiblings()) {
+      return Clock.NEVER;
+    }
+    Optional<InputLoss> loss = findSiblingLoss();
+    if (loss.isPresent()) {
+      throw new PermanentFailureException(
+          "%s was truncated, as task %s has found, and this task's owners may have published the lost records"
+              .formatted(
+                  context.getTopology().describePartition(context.getId().index()),
+                  context.getPlacement().getTopology().getTaskName(loss.get().task())),
+          BatchChecksum.diagnoseUnlocatedLoss(loss.get().diagnosis().lastRead().offset()));
+    }
+    boolean isUnaffected = hasExactRestoredHead() || siblings.findTruncation().isPresent();
+    evidence.recordSiblings(
+        isUnaffected ? Integer.MAX_VALUE : siblings.findGroupLeaderEpoch(),
+        siblings.pollCheckProgress());
+    return siblings.requestReports(nowNanos);
+  }
+
+  /** An emit limit can show that no earlier epoch has reached the lost records. */
+  private Optional<InputLoss> findSiblingLoss() {
+    if (!evidence.dependsOnSiblings() || hasExactRestoredHead()) {
+      return Optional.empty();
+    }
+    return siblings
+        .findTruncation()
+        .filter(
+            loss ->
+                loss.diagnosis().kind() != Diagnosis.Kind.TRUNCATED
+                    || inheritedLimit
+                        > gaps.findJobOffset(
+                            JobOffsets.toKafkaOffset(loss.diagnosis().toOffset())));
+  }
+
+  private boolean hasExactRestoredHead() {
+    return finalHead != EmitLimit.NONE || storedHead != EmitLimit.NONE;
+  }
+
   private long serveReadRecords(long nowNanos) {
     long deadline =
         reader.isConsistent()
@@ -695,6 +807,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = Math.min(offsets.stableOffset(), Math.min(inheritedLimit, storedHead));
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
+      if (offsets.stableOffset() > restoredPosition && finalHead == EmitLimit.NONE) {
+        // A restored Kafka can reuse any leader epoch of which the checkpoint has no batch.
+        evidence.limitCheckedLeaderEpoch(Math.max(0, restoredChecksum.leaderEpoch()));
+      }
       evidence.recordHeadLeader(offsets);
       if (needsCurrentLeaderEpoch()) {
         leaderEpochs.requireEpoch(offsets.leaderEpoch());
@@ -760,6 +876,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         exactHead.isPresent() ? List.of() : evidence.listSilentPartialTasks(),
         evidence.getCheckProgressCount(),
         /* replayNumber= */ 0,
+        SourceChecksum.ofBatch(context.getEpoch(), getKnownBatch()),
         clocks.describeTimes(mark));
   }
 

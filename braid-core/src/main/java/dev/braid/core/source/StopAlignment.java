@@ -74,7 +74,11 @@ final class StopAlignment {
       progressNanos = nowNanos;
     }
     receivedNanos[context.getId().stage()] = nowNanos;
-    long oldestNanos = Arrays.stream(receivedNanos).reduce(progressNanos, Math::min);
+    long oldestNanos =
+        context.getPlacement().getTopology().listActiveGroups().stream()
+            .filter(group -> group < receivedNanos.length)
+            .mapToLong(group -> receivedNanos[group])
+            .reduce(progressNanos, Math::min);
     return progress == FinalCheckpoint.COMPLETE
             && canAlign(position)
             && nowNanos - oldestNanos < STALL_TIMEOUT_NANOS

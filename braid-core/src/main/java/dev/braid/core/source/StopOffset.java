@@ -22,7 +22,7 @@ final class StopOffset {
     JobTopology topology = context.getPlacement().getTopology();
     TaskId source = context.getId();
     long offset = initialHead;
-    for (int sink = 0; sink < topology.plan().sinks().size(); sink++) {
+    for (int sink : topology.plan().listActiveSinks()) {
       List<Long> requiredOffsets = context.getPlacement().getClaim(sink).requiredOffsets();
       if (source.index() < requiredOffsets.size()
           && topology.findGroup(topology.plan().sinks().get(sink).view()) == source.stage()) {

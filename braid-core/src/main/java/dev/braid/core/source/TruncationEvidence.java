@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.channel.SiblingReport;
 import dev.braid.core.channel.TruncationStatus;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -39,22 +40,47 @@ final class TruncationEvidence {
   /** Whether an owner has outlived the source's previous epoch, and so knows what that had sent. */
   private boolean hasSurvivingOwner;
 
+  /**
+   * Whether an owner has recovered since the last head that was {@link TruncationStatus#EXCLUDED}.
+   */
+  private boolean hasUncheckedOwner;
+
+  private int headLeaderEpoch = Integer.MAX_VALUE;
+  private int groupLeaderEpoch = RecordBatch.UNKNOWN_LEADER_EPOCH;
+
+  /** The last leader epoch in which the other groups of views have found no truncation. */
+  private int siblingLeaderEpoch;
+
   private TruncationCheck highestCursor = TruncationCheck.NONE;
   private long cursorDeadlineNanos = Clock.NEVER;
   private boolean permitsUncleanElection;
   private int checkedLeaderEpoch;
   private int checkProgressCount;
+  private int siblingProgressCount;
   private TruncationStatus status;
 
   TruncationEvidence(TaskContext context, int checkedLeaderEpoch, TruncationStatus knownStatus) {
     this.context = context;
     this.index = ReceiverIndex.of(context.getTopology(), context.getFirstView());
     this.checkedLeaderEpoch = checkedLeaderEpoch;
+    this.siblingLeaderEpoch =
+        SiblingSources.listSiblings(context).isEmpty()
+            ? Integer.MAX_VALUE
+            : RecordBatch.UNKNOWN_LEADER_EPOCH;
     if (context.isFirstEpoch()) {
       this.status = TruncationStatus.EXCLUDED;
     } else {
       this.status = knownStatus.isExcludedByCursors() ? knownStatus : TruncationStatus.CHECKING;
     }
+    adoptDroppedViews();
+  }
+
+  /** Ends the wait for the receivers of dropped views, which publish nothing any more. */
+  void adoptDroppedViews() {
+    BitSet dropped = index.selectReceivers(context.getTopology().plan().computeDroppedViewMask());
+    knownReceivers.or(dropped);
+    recoveredReceivers.or(dropped);
+    dropped.stream().filter(index::isAggregate).forEach(checkedOwners::set);
   }
 
   TruncationStatus getStatus() {
@@ -79,7 +105,7 @@ final class TruncationEvidence {
 
   /** Returns a number that rises while any owner's version check advances. */
   int getCheckProgressCount() {
-    return isFinal() ? 0 : checkProgressCount;
+    return isFinal() ? 0 : checkProgressCount + siblingProgressCount;
   }
 
   TruncationCheck getHighestCursor() {
@@ -111,11 +137,39 @@ final class TruncationEvidence {
     if (isFinal()) {
       checkedLeaderEpoch = Math.max(0, leaderEpoch);
     }
+    if (isFinal() || (isExcluded() && areOwnersChecked())) {
+      groupLeaderEpoch = Math.max(0, leaderEpoch);
+    }
+  }
+
+  /** Declares that an earlier epoch may have sent records of a later leader epoch than this one. */
+  void limitCheckedLeaderEpoch(int leaderEpoch) {
+    checkedLeaderEpoch = Math.min(checkedLeaderEpoch, leaderEpoch);
+  }
+
+  /** Returns whether an owner's rows may lack lost records that only another group knows of. */
+  boolean dependsOnSiblings() {
+    return !isFinal() && hasUncheckedOwner && headLeaderEpoch != Integer.MAX_VALUE;
+  }
+
+  void recordSiblings(int leaderEpoch, boolean hasCheckProgress) {
+    siblingLeaderEpoch = leaderEpoch;
+    siblingProgressCount += hasCheckProgress ? 1 : 0;
+  }
+
+  SiblingReport createReport(boolean needsReply, boolean hasStoredLoss) {
+    int settledLeaderEpoch = isFinal() ? groupLeaderEpoch : RecordBatch.UNKNOWN_LEADER_EPOCH;
+    return new SiblingReport(
+        needsReply,
+        groupLeaderEpoch,
+        hasStoredLoss ? Integer.MAX_VALUE : settledLeaderEpoch,
+        checkProgressCount);
   }
 
   /** Takes the response from which the source has its head. */
   void recordHeadLeader(PartitionOffsets offsets) {
     permitsUncleanElection = offsets.permitsUncleanElection();
+    headLeaderEpoch = offsets.leaderEpoch();
     cursorDeadlineNanos = context.getNanos() + CURSOR_TIMEOUT_NANOS;
     if (offsets.leaderEpoch() <= checkedLeaderEpoch) {
       status = TruncationStatus.EXCLUDED;
@@ -129,6 +183,8 @@ final class TruncationEvidence {
     checkProgressCount += report.hasCheckProgress() ? 1 : 0;
     for (int receiver : index.listCoveredReceivers(context.getTopology().parallelism(), header)) {
       knownReceivers.set(receiver);
+      hasUncheckedOwner |=
+          index.isAggregate(receiver) && (report.isRecovering() || report.isAwaitingChecks());
       if (!report.isRecovering()) {
         recoveredReceivers.set(receiver);
         if (index.isAggregate(receiver) && !report.isCheckingVersions()) {
@@ -175,9 +231,13 @@ final class TruncationEvidence {
 
   /** The cursor of a surviving owner can trail the rows that another owner has published. */
   private TruncationStatus computeExcludedStatus() {
-    return checkedOwners.cardinality() == index.viewCount() * index.aggregateCount()
+    return areOwnersChecked() && (!hasUncheckedOwner || siblingLeaderEpoch >= headLeaderEpoch)
         ? TruncationStatus.EXCLUDED
         : TruncationStatus.EXCLUDED_BY_CURSORS;
+  }
+
+  private boolean areOwnersChecked() {
+    return checkedOwners.cardinality() == index.viewCount() * index.aggregateCount();
   }
 
   private boolean containsAll(BitSet receivers) {

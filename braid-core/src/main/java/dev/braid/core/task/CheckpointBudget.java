@@ -44,7 +44,8 @@ public final class CheckpointBudget {
     this.settings = settings;
     aggregateCount = topology.parallelism().aggregateCount();
     receiverCount =
-        topology.plan().views().size() * (aggregateCount + topology.parallelism().partialCount());
+        topology.plan().countActiveViews()
+            * (aggregateCount + topology.parallelism().partialCount());
   }
 
   /**

@@ -43,7 +43,7 @@ public final class SendIntervals {
       TaskSettings settings, JobTopology topology, int workerCount, String workerAddress) {
     Parallelism parallelism = topology.parallelism();
     int receiverCount =
-        topology.plan().views().size()
+        topology.plan().countActiveViews()
             * (parallelism.aggregateCount() + parallelism.partialCount());
     this.settings = settings;
     phaseNanos = HashCommon.murmurHash3((long) workerAddress.hashCode()) >>> 2;

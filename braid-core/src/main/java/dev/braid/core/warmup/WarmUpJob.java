@@ -123,7 +123,7 @@ public final class WarmUpJob implements WarmUp {
         Math.max(
             offsets.startOffset(), offsets.stableOffset() - ROUND_COUNT * MAX_OFFSETS_PER_ROUND);
     this.offsetCount = offsets.stableOffset() - startOffset;
-    this.topology = copyTopology(job.selectGroup(0), startOffset);
+    this.topology = copyTopology(job.selectGroup(job.findPrimaryGroup()), startOffset);
     this.connectors = new WarmUpConnectors(input, pendingActions::add, startOffset);
     this.store = new MemoryObjectStore(pendingActions::add);
     BackgroundExecutor background = new QueuedExecutor();
@@ -171,7 +171,7 @@ public final class WarmUpJob implements WarmUp {
       assignTasks(Phase.CATCHING_UP);
     } else if (phase == Phase.CATCHING_UP
         && states.values().stream().allMatch(TaskState::isPublishing)) {
-      for (int view = 0; view < topology.plan().views().size(); view++) {
+      for (int view : topology.plan().listActiveViews()) {
         host.read(new ReadRequest(topology.id(), view, List.of(new byte[1]), 0, 0), results -> {});
       }
       assignTasks(Phase.STOPPING);

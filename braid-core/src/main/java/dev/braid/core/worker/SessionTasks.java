@@ -48,7 +48,10 @@ final class SessionTasks {
     long reportSequence;
     boolean isStarted;
 
-    /** Set once the job is seen cancelled. The epoch never returns to an assignment (R6). */
+    /**
+     * Set once the job is seen cancelled, or the task dropped. The epoch never returns to an
+     * assignment (R6).
+     */
     boolean isWithdrawn;
 
     LocalTask(TaskPlacement placement) {
@@ -111,7 +114,9 @@ final class SessionTasks {
       JobState job = state.findJob(task.placement.jobId());
       if (job == null) {
         removeTask(task);
-      } else if (!job.isRunning() || job.getPlacement(task.placement.task()).isForcedToStop()) {
+      } else if (!job.isRunning()
+          || job.getTopology().isDropped(task.placement.task())
+          || job.getPlacement(task.placement.task()).isForcedToStop()) {
         withdrawTask(task);
       } else if (!task.isWithdrawn) {
         TaskPlacement current = job.getPlacement(task.placement.task());
@@ -148,7 +153,8 @@ final class SessionTasks {
     for (long key : preloadKeys) {
       TaskPlacement placement = Objects.requireNonNull(state.findPlacement(key));
       Successor successor = Objects.requireNonNull(placement.successor());
-      if (Objects.requireNonNull(state.findJob(placement.jobId())).isRunning()) {
+      JobState job = Objects.requireNonNull(state.findJob(placement.jobId()));
+      if (job.isRunning() && !job.getTopology().isDropped(placement.task())) {
         loops
             .get(successor.loop())
             .add(new PreloadAssignment(placement.jobId(), placement.task(), successor.isStandby()));

@@ -68,6 +68,7 @@ public final class WorkerAgent {
   private final AssignmentListener listener;
   private final Messenger messenger;
   private final HealthMonitor health;
+  private volatile WorkerHealth lastHealth = WorkerHealth.NORMAL;
   private final WorkerShutdown shutdown;
   private final List<String> configuredAddresses;
   private final Set<String> coordinatorAddresses;
@@ -130,6 +131,11 @@ public final class WorkerAgent {
    */
   public boolean isCutOff() {
     return health.isCutOff();
+  }
+
+  /** Returns the measurements of the last heartbeat. Safe on any thread. */
+  public WorkerHealth getHealth() {
+    return lastHealth;
   }
 
   /** Handles a coordinator's message, or throws {@link FormatException}. */
@@ -295,6 +301,7 @@ public final class WorkerAgent {
               current == null ? WorkerSession.NONE : current.id(),
               current != null && current.tasks().hasKafkaTask());
       health.setRoundInterval(intervalNanos);
+      lastHealth = measuredHealth;
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
       } else {

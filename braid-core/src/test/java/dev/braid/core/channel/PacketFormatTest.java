@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.FormatException;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -25,7 +26,7 @@ class PacketFormatTest {
   void framesForOneEventLoopShareAPacketAndAHeader() {
     assertThat(HexFormat.of().formatHex(createPacket()))
         .isEqualTo(
-            "0803613a3102010780060d280512040100010181d804030200060800090a0a06016b020081d8040500080f0506");
+            "0903613a31020107800614280512040100010181d80403020204040700000000060800090a0a06016b020081d8040500080f0506");
   }
 
   @Test
@@ -49,6 +50,7 @@ class PacketFormatTest {
                 List.of(SECOND_TARGET),
                 3,
                 2,
+                new SourceChecksum(1, new BatchChecksum(22, 4, 7)),
                 Map.of()));
     assertThat(DeltaFrame.readFrom(messages.get(1).payload()).toOffset()).isEqualTo(20);
   }
@@ -122,6 +124,7 @@ class PacketFormatTest {
                     List.of(SECOND_TARGET),
                     3,
                     2,
+                    new SourceChecksum(1, new BatchChecksum(22, 4, 7)),
                     Map.of())
                 .encode());
     Outbox outbox = new Outbox(ORIGIN);

@@ -156,7 +156,7 @@ class CoordinatorFailureTest {
   @Test
   void coordinatorThatDoesNotFitTheStoredMembershipIsRefused() {
     TestCluster cluster = TestCluster.startWithJob(3, 2);
-    NodeInfo node = TestCluster.createNode("stranger", "");
+    NodeInfo node = TestCluster.createNode("unlisted", "");
     TestCoordinator extra =
         new TestCoordinator(
             cluster,
@@ -172,7 +172,7 @@ class CoordinatorFailureTest {
 
     cluster.assertHoldsFor(1000, cluster::isJobRunning);
 
-    assertThat(extra.fatalError).contains("stranger is not one of");
+    assertThat(extra.fatalError).contains("unlisted is not one of");
     assertThat(miscounted.fatalError).contains("5 coordinators are configured");
   }
 

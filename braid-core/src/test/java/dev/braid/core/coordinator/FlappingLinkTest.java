@@ -1,5 +1,6 @@
 package dev.braid.core.coordinator;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,6 +27,17 @@ class FlappingLinkTest extends PartialFailureFixture {
     flapLinks(outageCount, outageMillis, gapMillis);
 
     assertNothingHasMoved();
+  }
+
+  /** Each outage also delays its connections' messages until their next retransmission. */
+  @Test
+  void groupIsRevokedDuringFrequentShortOutages() {
+    flapLinks(20, 400, 600);
+
+    expectFailure(
+        "Workers keep their tasks while their links flap quickly",
+        "revoked workers",
+        () -> assertThat(listRevokedWorkers()).as("revoked workers").isEqualTo(group));
   }
 
   @Test

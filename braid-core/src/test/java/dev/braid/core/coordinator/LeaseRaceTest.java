@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LeaseRaceTest {
   private final TestCluster cluster = TestCluster.startWithJob(3, 4);
-  private final TestWorker victim = cluster.workers.get(0);
+  private final TestWorker failedWorker = cluster.workers.get(0);
   private final TestCoordinator first = cluster.coordinators.get(0);
   private final TestCoordinator second = cluster.coordinators.get(1);
   private final TestCoordinator third = cluster.coordinators.get(2);
@@ -25,7 +25,7 @@ class LeaseRaceTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void thirdEpochWaitsForTheRevokedSessionOfTheFirst(boolean movesAgain) {
-    revokeVictimUnnoticed();
+    revokeFailedWorkerUnnoticed();
     TestWorker successor = cluster.workers.get(1);
     TestWorker.Epoch waiting = successor.epochs.get(successor.epochs.size() - 1);
     assertThat(waiting.assignment.isFenced()).isFalse();
@@ -37,7 +37,7 @@ class LeaseRaceTest {
     }
     cluster.runFor(100);
 
-    assertThat(victim.agent.isReady()).isTrue();
+    assertThat(failedWorker.agent.isReady()).isTrue();
     assertThat(listAssignments())
         .filteredOn(task -> task.task().equals(waiting.assignment.task()) && task.epoch() == 3)
         .singleElement()
@@ -47,13 +47,13 @@ class LeaseRaceTest {
 
   @Test
   void restartedCoordinatorsWaitOutTheGrantsOfTheirPredecessors() {
-    revokeVictimUnnoticed();
+    revokeFailedWorkerUnnoticed();
     IntStream.range(0, 3).forEach(cluster::restartCoordinator);
 
     cluster.runFor(400);
 
     assertThat(cluster.getCoordinator().isReady()).isTrue();
-    assertThat(victim.agent.isReady()).isTrue();
+    assertThat(failedWorker.agent.isReady()).isTrue();
     cluster.awaitRunningJob(2000);
   }
 
@@ -61,12 +61,13 @@ class LeaseRaceTest {
   @Test
   void replacementConfirmsNothingWhileItsPredecessorAndAnUninformedPeerGrant() {
     cluster.store.isUnreachable = process -> process == first || process == third;
-    cluster.network.isolateProcesses(first, third, victim);
+    cluster.network.isolateProcesses(first, third, failedWorker);
     cluster.replaceCoordinator(0);
     cluster.runFor(20_000);
 
-    assertThat(second.coordinator.getClusterState().listWorkerNodes()).doesNotContain(victim.node);
-    assertThat(victim.agent.isReady()).isTrue();
+    assertThat(second.coordinator.getClusterState().listWorkerNodes())
+        .doesNotContain(failedWorker.node);
+    assertThat(failedWorker.agent.isReady()).isTrue();
 
     cluster.network.healLinks();
     cluster.store.isUnreachable = process -> false;
@@ -79,17 +80,17 @@ class LeaseRaceTest {
   @Test
   void workerStopsCountingAReplacedCoordinatorOnceAnotherKnowsOfIt() {
     cluster.store.isUnreachable = process -> process == first;
-    cluster.network.cutLinks((from, to) -> to == first && from != victim);
+    cluster.network.cutLinks((from, to) -> to == first && from != failedWorker);
     TestCoordinator replacement = cluster.replaceCoordinator(0);
     cluster.runFor(2000);
 
     cluster.store.isUnreachable = process -> process == first || process == third;
-    cluster.network.isolateProcesses(first, third, victim);
+    cluster.network.isolateProcesses(first, third, failedWorker);
     cluster.runFor(5000);
 
     assertThat(first.coordinator.isReady()).isTrue();
     assertThat(third.coordinator.isReady()).isTrue();
-    assertThat(victim.agent.isReady()).isFalse();
+    assertThat(failedWorker.agent.isReady()).isFalse();
     assertThat(replacement.coordinator.getQueries().findJob(TestCluster.JOB_NAME).state())
         .isEqualTo(JobStatus.State.RUNNING);
   }
@@ -97,13 +98,13 @@ class LeaseRaceTest {
   @Test
   void takeoverDelayStartsWhenAMajorityIsReplacedAndNotAtTheFirstReplacement() {
     cluster.store.isUnreachable = process -> process == first || process == second;
-    cluster.network.isolateProcesses(first, second, victim);
+    cluster.network.isolateProcesses(first, second, failedWorker);
     cluster.replaceCoordinatorWithDirectory(0);
     cluster.runFor(20_000);
 
     cluster.replaceCoordinatorWithDirectory(1);
     cluster.runFor(800);
-    assertThat(victim.agent.isReady()).isTrue();
+    assertThat(failedWorker.agent.isReady()).isTrue();
     cluster.store.isUnreachable = process -> false;
 
     cluster.runFor(5000);
@@ -113,25 +114,26 @@ class LeaseRaceTest {
 
   @Test
   void pausedMajorityThatWasReplacedGrantsNothingWhenItWakes() {
-    List<TestProcess> oldSide = List.of(first, second, third, victim);
+    List<TestProcess> oldSide = List.of(first, second, third, failedWorker);
     oldSide.forEach(process -> process.pauseProcess(10_000));
-    cluster.network.isolateProcesses(first, second, third, victim);
+    cluster.network.isolateProcesses(first, second, third, failedWorker);
     cluster.store.isUnreachable = oldSide::contains;
     IntStream.range(0, 3).forEach(cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(1000);
 
     cluster.awaitRunningJob(8000);
 
-    cluster.assertHoldsFor(15_000, () -> !victim.agent.isReady());
+    cluster.assertHoldsFor(15_000, () -> !failedWorker.agent.isReady());
   }
 
   @Test
   void runningMajorityThatWasReplacedStopsBeforeItsReplacementsConfirm() {
-    cluster.network.isolateProcesses(first, second, third, victim);
+    cluster.network.isolateProcesses(first, second, third, failedWorker);
     IntStream.range(0, 3).forEach(cluster::replaceCoordinatorWithDirectory);
-    // A second process with the victim's id gets it revoked at once. Both stay under the R6 check.
+    // A second process with the failed worker's id gets it revoked at once. Both stay under the R6
+    // check.
     cluster.startWorker(0);
-    cluster.workers.add(victim);
+    cluster.workers.add(failedWorker);
     cluster.store.isUnreachable = List.of(first, second, third)::contains;
     cluster.runFor(1500);
     cluster.store.isUnreachable = process -> false;
@@ -160,7 +162,7 @@ class LeaseRaceTest {
           }
         });
     cluster.runFor(500);
-    cluster.killProcess(victim);
+    cluster.killProcess(failedWorker);
     cluster.awaitRunningJob(2000);
     assertThat(worker.epochs).isNotEmpty();
     worker.pauseProcess(4000);
@@ -172,18 +174,19 @@ class LeaseRaceTest {
     cluster.assertHoldsFor(2000, () -> worker.epochs.isEmpty() && cluster.isJobRunning());
   }
 
-  /** Gets the victim revoked right after a grant, and keeps it from hearing of that. */
-  private void revokeVictimUnnoticed() {
-    long receivedBytes = victim.receivedBytes;
-    cluster.runUntil(() -> victim.receivedBytes > receivedBytes, 200);
+  /** Gets the failed worker revoked right after a grant, and keeps it from hearing of that. */
+  private void revokeFailedWorkerUnnoticed() {
+    long receivedBytes = failedWorker.receivedBytes;
+    cluster.runUntil(() -> failedWorker.receivedBytes > receivedBytes, 200);
     cluster.runFor(10);
-    cluster.network.isolateProcesses(victim);
+    cluster.network.isolateProcesses(failedWorker);
     for (TestCoordinator process : cluster.coordinators) {
       process.submitAction(
-          0, () -> process.coordinator.handleConnectionClosed(victim.node.address()));
+          0, () -> process.coordinator.handleConnectionClosed(failedWorker.node.address()));
     }
     cluster.runFor(50);
-    assertThat(first.coordinator.getClusterState().listWorkerNodes()).doesNotContain(victim.node);
+    assertThat(first.coordinator.getClusterState().listWorkerNodes())
+        .doesNotContain(failedWorker.node);
   }
 
   private List<TaskAssignment> listAssignments() {

@@ -84,7 +84,7 @@ class PausedCoordinatorTest {
   @Test
   void confirmationOfARestartedCoordinatorsPredecessorExpires() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(0);
+    TestWorker failedWorker = cluster.workers.get(0);
     TestCoordinator first = cluster.coordinators.get(0);
     TestCoordinator second = cluster.coordinators.get(1);
     List<byte[]> delayedMessages = new ArrayList<>();
@@ -108,19 +108,19 @@ class PausedCoordinatorTest {
         (from, to) -> from == first && (to instanceof TestCoordinator || to instanceof TestWorker));
     for (TestCoordinator process : cluster.coordinators) {
       process.submitAction(
-          0, () -> process.coordinator.handleConnectionClosed(victim.node.address()));
+          0, () -> process.coordinator.handleConnectionClosed(failedWorker.node.address()));
     }
     cluster.runUntil(() -> !delayedMessages.isEmpty(), 2000);
     cluster.restartCoordinator(0);
     cluster.runFor(5000);
 
     cluster.network.cutLinks(
-        (from, to) -> from == second && (to instanceof TestCoordinator || to == victim));
+        (from, to) -> from == second && (to instanceof TestCoordinator || to == failedWorker));
     cluster.store.isUnreachable = process -> process != second;
     cluster.runFor(2000);
     second.submitAction(0, () -> second.handleMessage(delayedMessages.get(0)));
 
-    cluster.assertHoldsFor(5000, victim.agent::isReady);
+    cluster.assertHoldsFor(5000, failedWorker.agent::isReady);
     assertThat(second.coordinator.getClusterState().getSessions())
         .anyMatch(WorkerSession::isRevoked);
   }

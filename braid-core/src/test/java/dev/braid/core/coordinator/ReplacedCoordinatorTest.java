@@ -49,9 +49,9 @@ class ReplacedCoordinatorTest {
   @Test
   void workerThatMissesTheGrantsOfTheReplacementIsNotFencedByIt() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(0);
+    TestWorker failedWorker = cluster.workers.get(0);
     List<TestProcess> oldSide =
-        List.of(cluster.coordinators.get(0), cluster.coordinators.get(1), victim);
+        List.of(cluster.coordinators.get(0), cluster.coordinators.get(1), failedWorker);
     cluster.store.isUnreachable = oldSide::contains;
     cluster.network.cutLinks((from, to) -> !oldSide.contains(from) && oldSide.contains(to));
     cluster.replaceCoordinator(1);
@@ -59,33 +59,33 @@ class ReplacedCoordinatorTest {
 
     cluster.network.isolateProcesses(oldSide.toArray(TestProcess[]::new));
 
-    cluster.assertHoldsFor(20_000, victim.agent::isReady);
+    cluster.assertHoldsFor(20_000, failedWorker.agent::isReady);
   }
 
   @Test
   void replacedMajorityThatIsCutOffFromTheStoreAndKafkaGrantsNoLease() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(0);
-    victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    TestWorker failedWorker = cluster.workers.get(0);
+    failedWorker.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
 
-    replacePartitionedMajority(cluster, victim, cluster::replaceCoordinatorWithDirectory);
+    replacePartitionedMajority(cluster, failedWorker, cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(10_000);
 
-    assertThat(victim.agent.isReady()).isFalse();
+    assertThat(failedWorker.agent.isReady()).isFalse();
     assertThat(cluster.isJobRunning()).isTrue();
   }
 
   @Test
   void replacedMajorityGrantsNoLeaseIfKafkaAnswersBeforeTheStore() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(0);
-    victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
-    replacePartitionedMajority(cluster, victim, cluster::replaceCoordinatorWithDirectory);
+    TestWorker failedWorker = cluster.workers.get(0);
+    failedWorker.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    replacePartitionedMajority(cluster, failedWorker, cluster::replaceCoordinatorWithDirectory);
     cluster.runFor(10_000);
 
-    victim.prober.unreachableServices.clear();
+    failedWorker.prober.unreachableServices.clear();
 
-    cluster.assertHoldsFor(10_000, () -> !victim.agent.isReady());
+    cluster.assertHoldsFor(10_000, () -> !failedWorker.agent.isReady());
   }
 
   @Test
@@ -116,12 +116,12 @@ class ReplacedCoordinatorTest {
   @Test
   void workerThatWasPausedDuringTheTakeoverIsNotFencedByATimeout() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(0);
-    victim.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
-    victim.pauseProcess(15_000);
+    TestWorker failedWorker = cluster.workers.get(0);
+    failedWorker.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+    failedWorker.pauseProcess(15_000);
 
     List<TestCoordinator> oldCoordinators =
-        replacePartitionedMajority(cluster, victim, cluster::replaceCoordinator);
+        replacePartitionedMajority(cluster, failedWorker, cluster::replaceCoordinator);
     cluster.runFor(14_000);
     assertThat(cluster.isJobRunning()).isFalse();
     cluster.runFor(10_000);
@@ -164,16 +164,17 @@ class ReplacedCoordinatorTest {
   }
 
   /**
-   * A second process with the victim's id gets it revoked at once. Both stay under the R6 check.
+   * A second process with the failed worker's id gets it revoked at once. Both stay under the R6
+   * check.
    */
   private static List<TestCoordinator> replacePartitionedMajority(
-      TestCluster cluster, TestWorker victim, IntConsumer replaceCoordinator) {
+      TestCluster cluster, TestWorker failedWorker, IntConsumer replaceCoordinator) {
     List<TestCoordinator> old = List.copyOf(cluster.coordinators);
-    cluster.network.isolateProcesses(old.get(0), old.get(1), old.get(2), victim);
+    cluster.network.isolateProcesses(old.get(0), old.get(1), old.get(2), failedWorker);
     cluster.store.isUnreachable = old::contains;
     IntStream.range(0, 3).forEach(replaceCoordinator);
-    cluster.startWorker(cluster.workers.indexOf(victim));
-    cluster.workers.add(victim);
+    cluster.startWorker(cluster.workers.indexOf(failedWorker));
+    cluster.workers.add(failedWorker);
     return old;
   }
 

@@ -3,6 +3,7 @@ package dev.braid.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.liveness.GapHistogram;
+import dev.braid.core.placement.ClusterState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -92,6 +93,40 @@ class SilentWorkerTest {
     int bucket = -Arrays.binarySearch(gaps.upperBoundSeconds(), pauseMillis / 1000.0) - 1;
     assertThat(gaps.bucketCounts()[bucket]).isOne();
     assertThat(Arrays.stream(gaps.bucketCounts()).skip(1).sum()).isOne();
+  }
+
+  @Test
+  void starvedWorkersAreRevokedWithTheRestOfTheirSilentRack() {
+    TestCluster racks = startWithStarvedWorkersInFirstRack();
+
+    List.of(0, 4, 8, 12, 16).forEach(index -> racks.workers.get(index).isAlive = false);
+
+    assertThat(racks.awaitRunningJob(5000)).isLessThan(1300);
+  }
+
+  @Test
+  void starvedWorkersKeepTheirTimeoutWhenAMinorityOfTheirRackIsRevoked() {
+    TestCluster racks = startWithStarvedWorkersInFirstRack();
+
+    List.of(0, 4).forEach(index -> racks.workers.get(index).pauseProcess(3000));
+    List.of(8, 12).forEach(index -> racks.workers.get(index).isAlive = false);
+    racks.runFor(6000);
+
+    ClusterState state = racks.getCoordinator().getClusterState();
+    assertThat(state.listActiveSessions()).hasSize(18);
+    assertThat(state.getHeader().lastSessionId()).isEqualTo(20);
+  }
+
+  /** The first of four racks has the workers 0, 4, 8, 12 and 16, of which two are starved. */
+  private static TestCluster startWithStarvedWorkersInFirstRack() {
+    TestCluster racks = new TestCluster(1, 3, 20, 4);
+    racks.awaitWorkers();
+    racks.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 4, 40));
+    racks.awaitRunningJob(5000);
+    racks.runFor(12_000);
+    List.of(0, 4).forEach(index -> racks.workers.get(index).prober.stolenPercent = 60);
+    racks.runFor(1000);
+    return racks;
   }
 
   private void runUntilHeartbeat() {

@@ -17,10 +17,10 @@ class WorkerFailureTest {
   void killedWorkersTasksAreFencedAfterOneLeaseAndNoOtherTaskMoves(int coordinatorCount) {
     TestCluster cluster = TestCluster.startWithJob(coordinatorCount, 4);
     List<TaskStatus> before = cluster.listTasks();
-    TestWorker victim = cluster.workers.get(1);
+    TestWorker failedWorker = cluster.workers.get(1);
     int writeCount = cluster.store.stateWriteCount;
 
-    cluster.killProcess(victim);
+    cluster.killProcess(failedWorker);
     cluster.runFor(50);
     assertThat(cluster.workers.get(0).epochs).anyMatch(epoch -> !epoch.assignment.isFenced());
     assertThat(cluster.listTasks())
@@ -31,7 +31,7 @@ class WorkerFailureTest {
     assertThat(cluster.store.stateWriteCount - writeCount).isEqualTo(2);
     List<TaskStatus> after = cluster.listTasks();
     for (int index = 0; index < before.size(); index++) {
-      if (before.get(index).worker().equals(victim.node)) {
+      if (before.get(index).worker().equals(failedWorker.node)) {
         assertThat(after.get(index).epoch()).isEqualTo(2);
       } else {
         assertThat(after.get(index)).isEqualTo(before.get(index));
@@ -63,15 +63,15 @@ class WorkerFailureTest {
   @Test
   void silentWorkerIsRevokedAndJoinsAsANewSessionWithoutTasks() {
     TestCluster cluster = TestCluster.startWithJob(3, 4);
-    TestWorker victim = cluster.workers.get(1);
+    TestWorker failedWorker = cluster.workers.get(1);
 
-    victim.pauseProcess(5000);
+    failedWorker.pauseProcess(5000);
     cluster.runFor(1000);
     assertThat(1000 + cluster.awaitRunningJob(3000)).isBetween(1650L, 2100L);
 
     cluster.runFor(4000);
-    assertThat(victim.agent.isReady()).isTrue();
-    assertThat(victim.epochs).isEmpty();
+    assertThat(failedWorker.agent.isReady()).isTrue();
+    assertThat(failedWorker.epochs).isEmpty();
     assertThat(cluster.getCoordinator().getQueries().getClusterStatus().workers())
         .extracting(ClusterStatus.WorkerStatus::session)
         .hasSize(4)

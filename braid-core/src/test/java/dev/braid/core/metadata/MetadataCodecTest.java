@@ -7,6 +7,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.channel.DecoderFuzzer;
 import dev.braid.core.channel.ExpiryBackup;
 import dev.braid.core.channel.InputPosition;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
@@ -30,7 +31,11 @@ class MetadataCodecTest {
   private static final JobTopology JOB =
       SampleTopologies.createTopology(new Parallelism(2, 2, 2), 1, 1);
   private static final StoredCursors CURSORS =
-      new StoredCursors(new long[] {10, 20}, new int[] {-1, 3}, 30);
+      new StoredCursors(
+          new long[] {10, 20},
+          new int[] {-1, 3},
+          30,
+          new SourceChecksum[] {null, new SourceChecksum(5, new BatchChecksum(19, 3, 6))});
 
   @ParameterizedTest
   @EnumSource(names = {"SOURCE", "PARTIAL", "AGGREGATE"})
@@ -93,6 +98,7 @@ class MetadataCodecTest {
         new StoredLeaderEpochs(15, List.of(new StoredLeaderEpochs.Range(16, -1))),
         17,
         new BatchChecksum(20, 21, -22),
+        List.of(new BatchChecksum(2, 3, 4)),
         List.of(new StoredClock(-18, new long[] {19})));
   }
 
@@ -144,7 +150,8 @@ class MetadataCodecTest {
     return new OwnerMetadata(
         CURSORS,
         new StoredSlots(new long[] {26}, 27, createCounts(28, 29)),
-        List.of(new InputPosition(38, 39, 40)),
+        List.of(
+            new InputPosition(38, 39, 40, new SourceChecksum(2, new BatchChecksum(41, 40, -7)))),
         new long[] {30},
         new StoredMarkers(31, List.of(List.of(new StoredMarkers.Entry(-32, 33, 34)))),
         expiry,

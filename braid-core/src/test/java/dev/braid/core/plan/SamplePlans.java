@@ -7,6 +7,7 @@ import static dev.braid.core.plan.ColumnType.VARCHAR;
 import dev.braid.core.plan.Aggregate.Function;
 import dev.braid.core.plan.Expression.ColumnReference;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Plans for the tests of this module, which cannot use the SQL compiler. */
 public final class SamplePlans {
@@ -30,6 +31,29 @@ public final class SamplePlans {
         List.of(
             new SinkPlan("seller_results", 0, kafka, "seller-counters", 100),
             new SinkPlan("item_results", 1, kafka, "item-counters", 100)));
+  }
+
+  /** Returns the main job, in which a record of the type "erase" erases its keys. */
+  public static JobPlan createErasableJob() {
+    JobPlan plan = createMainJob();
+    Aggregate erasure =
+        new Aggregate(
+            Function.ERASURE, Expression.TRUE, createTypeFilter("erase"), RowLayout.VERSION);
+    List<ViewPlan> views =
+        plan.views().stream()
+            .map(
+                view ->
+                    new ViewPlan(
+                        view.name(),
+                        new RowLayout(4, 1, 0, 0, List.of(), /* canErase= */ true, List.of()),
+                        view.filter(),
+                        view.keyColumns(),
+                        Stream.concat(view.aggregates().stream(), Stream.of(erasure)).toList(),
+                        view.outputColumns(),
+                        null,
+                        0))
+            .toList();
+    return new JobPlan(plan.source(), views, plan.sinks());
   }
 
   private static ViewPlan createView(String name, int keyColumn) {

@@ -3,6 +3,7 @@ package dev.braid.core.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
@@ -29,6 +30,7 @@ class BackfillReaderTest {
             new EndlessPartition(new byte[valueBytes]),
             TaskSettings.DEFAULT,
             TaskSettings.DEFAULT.getMaxDecodingJobBytes(),
+            () -> BatchChecksum.NONE,
             () -> {})
         .pollPiece(0, Long.MAX_VALUE);
   }

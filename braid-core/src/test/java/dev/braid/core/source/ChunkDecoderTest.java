@@ -53,7 +53,8 @@ class ChunkDecoderTest {
       List<DeltaBatch> expected = BatchCutter.buildBatches(sequential, records, cuts, LIMITS);
 
       ChunkDecoder.Chunk chunk = decoder.decodeChunk(records, from, cuts);
-      observer.appendBlocks(chunk.observer(), from / BLOCK_SIZE, to / BLOCK_SIZE);
+      observer.appendBlocks(
+          chunk.observer(), from / BLOCK_SIZE, to / BLOCK_SIZE, /* droppedViewMask= */ 0);
 
       assertThat(chunk.batches()).usingRecursiveComparison().isEqualTo(expected);
       assertThat(chunk.recordCount()).isEqualTo(sequential.getRecordCount() - previousRecordCount);

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +69,8 @@ record ClusterReplacement(JobTopology job, Map<StoredCluster, String> newCluster
 
   /** Returns the indexes of the sinks whose cluster was replaced. */
   List<Integer> listSinks() {
-    return IntStream.range(0, job.results().size())
+    return job.plan().listActiveSinks().stream()
         .filter(sink -> newClusterIds.containsKey(getResultCluster(job, sink)))
-        .boxed()
         .toList();
   }
 

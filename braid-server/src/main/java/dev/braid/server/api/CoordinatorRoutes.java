@@ -310,7 +310,7 @@ public final class CoordinatorRoutes {
     rejections.mergeEntries(job.id(), current);
     return client
         .pollNodes(
-            current.size() == job.countSources() * job.countGroups()
+            current.size() == job.countSources() * job.listActiveGroups().size()
                 ? List.of()
                 : clusterState.get().listCoordinatorNodes(),
             Routes.GET_KNOWN_REJECTIONS.createTarget(job.id()),

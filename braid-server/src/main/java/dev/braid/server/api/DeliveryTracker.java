@@ -82,7 +82,7 @@ public final class DeliveryTracker {
         || !problems.keySet().stream().allMatch(Cause::isSymptom)) {
       problems.keySet().removeIf(Cause::isSymptom);
     }
-    for (ResultTopic topic : job.getTopology().results()) {
+    for (ResultTopic topic : job.getTopology().listActiveResults()) {
       rowLosses
           .apply(topic)
           .ifPresent(loss -> addOwnProblem(problems, Cause.RESULT_TOPIC_DELETES_ROWS, loss));

@@ -42,11 +42,11 @@ final class InputRateMeter {
   @Nullable Long measureRate(long wallMillis, JobStatistics statistics) {
     boolean hasBaseline = !positions.isEmpty();
     double recordsPerSecond = 0;
-    for (TaskStatistics source : statistics.listSources()) {
+    for (TaskStatistics source : statistics.listPrimarySources()) {
       Map<TaskMetric, Long> values = source.values();
       Long offset = values.get(TaskMetric.POSITION);
-      // The sources of added views read the same records again.
-      if (offset == null || source.task().stage() != 0) {
+
+      if (offset == null) {
         continue;
       }
       Long lag = values.get(TaskMetric.LAG_OFFSETS);

@@ -98,7 +98,8 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     if (failures.isEmpty()
         && takesOver
         && job.input().hasOtherGroupOwner(topics.getStorage())
-        && job.results().stream().noneMatch(topic -> topic.hasOtherOwner(topics.getStorage()))) {
+        && job.listActiveResults().stream()
+            .noneMatch(topic -> topic.hasOtherOwner(topics.getStorage()))) {
       return new RepairPlan(job, job.withGroupOwnerStorage(topics.getStorage()), failures);
     }
     if (failures.isEmpty()) {
@@ -189,9 +190,9 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
     }
     int partitionCount = stored.startOffsets().size();
     ResultTopic topic =
-        topics.prepareResultTopic(
+        topics.prepareViewTopic(
             job.plan().source(),
-            job.plan().views().get(sink.view()).window(),
+            job.plan().views().get(sink.view()),
             sink,
             partitionCount,
             stored.taskCount());

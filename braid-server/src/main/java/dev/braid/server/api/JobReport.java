@@ -16,7 +16,6 @@ import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,8 @@ record JobReport(
     String consumerGroup,
     int parallelism,
     @Nullable RescaleReport rescale,
+    List<DropReport> drops,
+    List<AppendReport> appendedAggregates,
     int taskCount,
     int runningTaskCount,
     long statisticsAgeMs,
@@ -90,9 +91,10 @@ record JobReport(
   static JobReport describeJob(
       JobSnapshot snapshot,
       JobStatistics statistics,
-      List<PartitionRejections> rejections,
+      List<PartitionRejections> allRejections,
       Delivery delivery) {
     JobTopology job = snapshot.getTopology();
+    List<PartitionRejections> rejections = RejectionLedger.selectActiveEntries(job, allRejections);
     List<ViewExpiry> expiry = ViewExpiry.describeViews(job, statistics);
     DistinctCount rejected = RejectionLedger.countRejectedRecords(rejections);
     DistinctCount unmatched = RejectionLedger.countUnmatchedRecords(rejections);
@@ -107,6 +109,8 @@ record JobReport(
         TopicAdministrator.formatGroupId(job),
         job.parallelism().aggregateCount(),
         RescaleReport.describeRescale(snapshot, statistics),
+        DropReport.describeDrops(job),
+        AppendReport.describeAppends(job),
         snapshot.status().taskCount(),
         snapshot.status().runningTaskCount(),
         statistics.computeMaxAgeMillis(),
@@ -117,7 +121,7 @@ record JobReport(
             .map(times -> Labels.formatTime(times.getMin()))
             .orElse(null),
         delivery.sinks(),
-        statistics.sumOverSources(0, TaskMetric.RECORDS_READ),
+        statistics.sumOverSources(job.findPrimaryGroup(), TaskMetric.RECORDS_READ),
         delivery.recordsPerSecond(),
         rejected.findExactCount(),
         rejected.lowerBound(),
@@ -128,8 +132,9 @@ record JobReport(
         unmatched.lowerBound(),
         ViewExpiry.sumCounts(expiry),
         expiry,
-        IntStream.range(1, job.countGroups())
-            .mapToObj(
+        job.listActiveGroups().stream()
+            .filter(group -> group > 0)
+            .map(
                 group ->
                     new AddedViews(
                         Labels.listViewNames(job.selectGroup(group)),
@@ -141,6 +146,7 @@ record JobReport(
             .toList(),
         statistics.listSources().stream()
             .flatMap(source -> source.hotKeys().stream())
+            .filter(hotKey -> !job.plan().views().get(hotKey.view()).isDropped())
             .map(hotKey -> describeHotKey(job, hotKey))
             .distinct()
             .limit(MAX_LIST_LENGTH)

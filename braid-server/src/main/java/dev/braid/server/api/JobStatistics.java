@@ -144,6 +144,18 @@ final class JobStatistics {
         .toList();
   }
 
+  /** Returns the sources of the first group. Those of the other groups read the same records. */
+  List<TaskStatistics> listPrimarySources() {
+    int group =
+        tasks.stream()
+            .map(TaskStatus::task)
+            .filter(task -> task.kind() == TaskKind.SOURCE)
+            .mapToInt(TaskId::stage)
+            .min()
+            .orElse(0);
+    return listSources().stream().filter(source -> source.task().stage() == group).toList();
+  }
+
   /** Returns the sum of {@code metric} over all sources, or null if one lacks it. */
   @Nullable Long sumOverSources(TaskMetric metric) {
     return summarizeMetric(TaskKind.SOURCE, metric).map(LongSummaryStatistics::getSum).orElse(null);

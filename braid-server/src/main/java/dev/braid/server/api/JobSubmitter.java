@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles a submitted or updated job, prepares its topics and hands it to the coordinator. */
@@ -201,15 +202,21 @@ final class JobSubmitter {
             original,
             topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST)));
     List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
+    Map<String, ResultTopic> topicsBySink =
+        prepareResultTopics(
+            plan,
+            plan.listActiveSinks().stream().map(plan.sinks()::get).toList(),
+            input,
+            original.deriveSelfContainedJob().parallelism().aggregateCount(),
+            cluster);
+    // A dropped sink keeps the entry of the original, which nothing uses.
     List<ResultTopic> results =
-        List.copyOf(
-            prepareResultTopics(
-                    plan,
-                    plan.sinks(),
-                    input,
-                    original.deriveSelfContainedJob().parallelism().aggregateCount(),
-                    cluster)
-                .values());
+        IntStream.range(0, plan.sinks().size())
+            .mapToObj(
+                sink ->
+                    topicsBySink.getOrDefault(
+                        plan.sinks().get(sink).name(), original.results().get(sink)))
+            .toList();
     return new DerivedSubmission(
         request.name(),
         original,
@@ -278,8 +285,17 @@ final class JobSubmitter {
   private JobUpdate prepareUpdate(JobTopology job, SubmitRequest request, ClusterSnapshot cluster)
       throws TopicException {
     checkParallelism(request, job);
-    PlanChange change =
-        PlanChange.comparePlans(OutputChanges.adoptOutputs(job, request.plan()), request.plan());
+    JobTopology extended = OutputChanges.adoptOutputs(job, request.plan());
+    PlanChange change = PlanChange.comparePlans(extended, request.plan(), request.allowsDrop());
+    for (int group : extended.listActiveGroups()) {
+      if (!extended
+          .selectGroup(group)
+          .ruleSwitches()
+          .equals(job.selectGroup(group).ruleSwitches())) {
+        checkAddedViewSize(
+            extended.listViews(group), job.countSources(), cluster.status().countActiveWorkers());
+      }
+    }
     StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
     List<Long> startOffsets = List.of();
     JobTopology grown = job;
@@ -323,7 +339,8 @@ final class JobSubmitter {
             job.parallelism().aggregateCount(),
             cluster),
         request.recompiledViews(),
-        request.file());
+        request.file(),
+        request.allowsDrop());
   }
 
   /** Returns the added sinks as {@code plan} has them, where they refer to its own views. */
@@ -354,8 +371,8 @@ final class JobSubmitter {
       ResultTopic topic =
           plan.deduplicates()
               ? inputCluster.prepareEventTopic(plan.source(), sink, defaultCount)
-              : inputCluster.prepareResultTopic(
-                  plan.source(), window, sink, defaultCount, defaultCount);
+              : inputCluster.prepareViewTopic(
+                  plan.source(), plan.views().get(sink.view()), sink, defaultCount, defaultCount);
       reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
       if (!plan.deduplicates()) {
         topics

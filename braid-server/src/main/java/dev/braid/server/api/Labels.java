@@ -36,12 +36,15 @@ final class Labels {
 
   static List<String> listWindowedViewNames(JobTopology job) {
     return job.plan().views().stream()
-        .filter(view -> view.window() != null)
+        .filter(view -> view.window() != null && !view.isDropped())
         .map(ViewPlan::name)
         .toList();
   }
 
   static List<String> listViewNames(JobTopology job) {
-    return job.plan().views().stream().map(ViewPlan::name).toList();
+    return job.plan().views().stream()
+        .filter(view -> !view.isDropped())
+        .map(ViewPlan::name)
+        .toList();
   }
 }

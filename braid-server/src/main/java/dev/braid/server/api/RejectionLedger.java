@@ -1,9 +1,11 @@
 package dev.braid.server.api;
 
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.job.TaskStatistics.RejectedRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,22 @@ final class RejectionLedger {
       long sharedUnmatchedCount,
       long uncertainCount,
       long uncertainUnmatchedCount,
-      List<RejectedRecord> recentRecords) {}
+      List<RejectedRecord> recentRecords) {
+    /** Returns this entry with the given shared counts, all of which are uncertain. */
+    PartitionRejections withUncertainCounts(long newCount, long newUnmatchedCount) {
+      return new PartitionRejections(
+          group,
+          partition,
+          count,
+          countsByView,
+          unmatchedCount,
+          newCount,
+          newUnmatchedCount,
+          newCount,
+          newUnmatchedCount,
+          recentRecords);
+    }
+  }
 
   private final Map<Integer, Map<Integer, PartitionRejections>> partitionsByJob = new HashMap<>();
 
@@ -53,6 +70,27 @@ final class RejectionLedger {
                     source.values().getOrDefault(TaskMetric.UNCERTAIN_UNMATCHED_RECORDS, 0L),
                     source.recentRejections()))
         .toList();
+  }
+
+  /**
+   * Omits the entries of dropped groups. The shared records of the primary group then count as its
+   * own. Those of a group after another dropped one may be shared with that group alone.
+   */
+  static List<PartitionRejections> selectActiveEntries(
+      JobTopology job, List<PartitionRejections> entries) {
+    List<Integer> groups = job.listActiveGroups();
+    List<PartitionRejections> selected = new ArrayList<>();
+    for (PartitionRejections entry : entries) {
+      int position = groups.indexOf(entry.group());
+      if (position == entry.group()) {
+        selected.add(entry);
+      } else if (position == 0) {
+        selected.add(entry.withUncertainCounts(0, 0));
+      } else if (position > 0) {
+        selected.add(entry.withUncertainCounts(entry.sharedCount(), entry.sharedUnmatchedCount()));
+      }
+    }
+    return selected;
   }
 
   /** A number of distinct records. */

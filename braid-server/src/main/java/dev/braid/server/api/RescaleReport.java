@@ -16,7 +16,7 @@ record RescaleReport(
     if (rescale == null) {
       return null;
     }
-    int parentCount = job.plan().views().size() * rescale.parentCount();
+    int parentCount = job.plan().countActiveViews() * rescale.parentCount();
     int splitCount = rescale.countSplitParents();
     String phase;
     if (rescale.areChildrenIndependent()) {

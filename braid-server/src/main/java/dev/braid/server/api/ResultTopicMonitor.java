@@ -153,7 +153,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * Returns whether a topic has lost records since its last rewrite, even those of expired rows.
    */
   private boolean hasDeletedRecords(JobTopology job) throws TopicException {
-    for (int sink = 0; sink < job.results().size(); sink++) {
+    for (int sink : job.plan().listActiveSinks()) {
       if (findDeletedRows(job, sink, millis -> true).isPresent()) {
         return true;
       }
@@ -163,7 +163,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
 
   /** Returns whether a result topic is missing or has another ID. It needs no running sink task. */
   private boolean hasDeletedTopic(JobTopology job) throws TopicException {
-    for (int sinkIndex = 0; sinkIndex < job.results().size(); sinkIndex++) {
+    for (int sinkIndex : job.plan().listActiveSinks()) {
       SinkPlan sink = job.plan().sinks().get(sinkIndex);
       Optional<String> topicId =
           topics.bindToJob(job).findTopicId(sink.bootstrapServers(), sink.topic());
@@ -183,10 +183,8 @@ public final class ResultTopicMonitor implements AutoCloseable {
     List<ResultTopic> results = new ArrayList<>(job.results());
     Map<Integer, Integer> rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
     boolean hasAllRows = true;
-    for (int sink = 0; sink < results.size(); sink++) {
-      int sinkIndex = sink;
-      LongPredicate hasLiveRowsThrough =
-          millis -> liveRows.isRewriteDueAtStop(job, sinkIndex, millis);
+    for (int sink : job.plan().listActiveSinks()) {
+      LongPredicate hasLiveRowsThrough = millis -> liveRows.isRewriteDueAtStop(job, sink, millis);
       Optional<String> message = findSettingsLoss(job, sink);
       if (message.isEmpty()) {
         Optional<Deletion> deletion = findDeletion(job, sink, hasLiveRowsThrough);
@@ -220,7 +218,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
           access.submitQuery(coordinator -> coordinator.getQueries().listJobs()).join();
       Set<String> topicIds =
           jobs.stream()
-              .flatMap(job -> job.topology().results().stream())
+              .flatMap(job -> job.topology().listActiveResults().stream())
               .map(ResultTopic::topicId)
               .collect(Collectors.toSet());
       lossesByTopicId.keySet().retainAll(topicIds);
@@ -267,7 +265,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
     boolean isRunning = status.runningTaskCount() == status.taskCount();
     List<ResultTopic> results = new ArrayList<>(job.results());
     Map<Integer, Integer> rebuildCounts = new TreeMap<>(job.repairs().rebuildCounts());
-    for (int sink = 0; sink < results.size(); sink++) {
+    for (int sink : job.plan().listActiveSinks()) {
       ResultTopic topic = results.get(sink);
       boolean isUnowned = isRunning && topic.ownerStorage() == null;
       boolean isAdoptionDue =
@@ -363,7 +361,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
                     source.bootstrapServers(), source.topic(), input.topicId()));
       }
       List<ResultTopic> results = new ArrayList<>(job.results());
-      for (int index = 0; index < results.size(); index++) {
+      for (int index : job.plan().listActiveSinks()) {
         SinkPlan sink = job.plan().sinks().get(index);
         ResultTopic topic = results.get(index);
         if (topic.clusterId() == null) {

@@ -61,7 +61,7 @@ final class Routes {
               "import");
   static final Route UPDATE_JOB =
       Route.ofCommand(PUT, "/v1/jobs/{job}")
-          .withBodyFields("name", "sql", "parameters", "parallelism")
+          .withBodyFields("name", "sql", "parameters", "parallelism", "allow_drop")
           .withParameters(INSTANCE);
   static final Route LIST_JOBS = Route.ofQuery(GET, "/v1/jobs");
   static final Route GET_JOB = Route.ofQuery(GET, "/v1/jobs/{job}");

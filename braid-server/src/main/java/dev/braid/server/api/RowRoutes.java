@@ -48,6 +48,8 @@ final class RowRoutes {
       HttpException.ofNotFound("the key has no events").getResponse();
   static final Response EXPIRED =
       Response.ofError(HttpResponseStatus.GONE, "the window has expired");
+  private static final Response ERASED =
+      Response.ofError(HttpResponseStatus.GONE, "the key has been erased");
   private static final Response UNAVAILABLE =
       HttpException.ofUnavailable("the key is recovering, or its row is below min_version")
           .getResponse();
@@ -196,7 +198,7 @@ final class RowRoutes {
     String viewName = TopRead.resolveViewName(job.plan(), request);
     for (int view = 0; view < job.plan().views().size(); view++) {
       ViewPlan plan = job.plan().views().get(view);
-      if (plan.name().equals(viewName)) {
+      if (plan.name().equals(viewName) && !plan.isDropped()) {
         if (plan.deduplicates()) {
           throw HttpException.ofBadRequest(
               "view '%s' has DISTINCT ON, so it can be read only from its result topic"
@@ -360,6 +362,7 @@ final class RowRoutes {
     return switch (result.status()) {
       case ABSENT -> ABSENT;
       case EXPIRED -> EXPIRED;
+      case ERASED -> ERASED;
       case UNAVAILABLE -> UNAVAILABLE;
       case OK -> {
         ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
@@ -372,6 +375,7 @@ final class RowRoutes {
   private static Response formatMergedRow(
       ViewCodec codec, WindowRange range, byte[] oldestKey, ReadResult result) {
     return switch (result.status()) {
+      case ERASED -> ERASED;
       case EXPIRED ->
           Response.ofError(HttpResponseStatus.GONE, "a window of the range has expired");
       case UNAVAILABLE ->
@@ -404,9 +408,9 @@ final class RowRoutes {
             .mapToObj(candidate -> job.getTaskName(router.getCandidate(owner, candidate)))
             .toList();
     String sink =
-        IntStream.range(0, job.plan().sinks().size())
+        job.plan().listActiveSinks().stream()
             .filter(index -> job.plan().sinks().get(index).view() == view)
-            .mapToObj(index -> job.getTaskName(router.getSinkTask(index, key)))
+            .map(index -> job.getTaskName(router.getSinkTask(index, key)))
             .findFirst()
             .orElse(null);
     return Response.ofJson(new KeyPath(job.getTaskName(owner), partials, sink));

@@ -24,6 +24,7 @@ record RuleSwitchReport(String task, int partition, @Nullable Long offset, Strin
 
   static List<RuleSwitchReport> describeSwitches(JobTopology job, JobStatistics statistics) {
     return job.ruleSwitches().offsets().keySet().stream()
+        .filter(packedSource -> !job.isDropped(TaskId.unpack(packedSource)))
         .limit(MAX_SWITCH_COUNT)
         .map(packedSource -> describeSwitch(job, TaskId.unpack(packedSource), statistics))
         .toList();

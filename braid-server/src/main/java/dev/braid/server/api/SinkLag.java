@@ -11,7 +11,6 @@ import dev.braid.core.plan.SinkPlan;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +30,8 @@ record SinkLag(
     @JsonIgnore @Nullable Long minimumLagMs) {
   static List<SinkLag> describeSinks(JobSnapshot job, JobStatistics statistics, long wallMillis) {
     JobPlan plan = job.getTopology().plan();
-    return IntStream.range(0, plan.sinks().size())
-        .mapToObj(
+    return plan.listActiveSinks().stream()
+        .map(
             index -> {
               SinkPlan sink = plan.sinks().get(index);
               Long lagMillis =

@@ -47,10 +47,12 @@ final class StalenessMonitor {
   }
 
   private static Optional<String> describeOldTopic(JobSnapshot job, List<SinkLag> sinks) {
+    List<Integer> sinkIndexes = job.getTopology().plan().listActiveSinks();
     for (int index = 0; index < sinks.size(); index++) {
       Long lagMillis = sinks.get(index).lagMs();
       // A change may just miss one commit, and then waits for the next.
-      long intervalMillis = job.getTopology().plan().sinks().get(index).commitIntervalMillis();
+      long intervalMillis =
+          job.getTopology().plan().sinks().get(sinkIndexes.get(index)).commitIntervalMillis();
       if (lagMillis != null && lagMillis >= MAX_AGE_MILLIS + 2 * intervalMillis) {
         return Optional.of(
             "Topic '%s' is %d s behind."

@@ -19,7 +19,16 @@ import java.util.stream.Stream;
 record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
   /** Checks the views that entered {@code job} last. It blocks while it reads from Kafka. */
   static List<String> checkInputSample(JobTopology job, TopicAdministrator topics) {
-    JobPlan plan = job.selectGroup(job.countGroups() - 1).plan();
+    JobPlan lastPlan = job.selectGroup(job.countGroups() - 1).plan();
+    if (lastPlan.countActiveViews() == 0) {
+      return List.of();
+    }
+    JobPlan plan =
+        new JobPlan(
+            lastPlan.source(),
+            lastPlan.listActiveViews().stream().map(lastPlan.views()::get).toList(),
+            List.of(),
+            lastPlan.checkedViews());
     SampleCheck check = new SampleCheck(plan);
     JobOrigin origin = job.origin();
     // The registry may no longer have the schemas that such a job inherits.

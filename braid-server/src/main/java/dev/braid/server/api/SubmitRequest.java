@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin null unless the job starts from the state of another one
  * @param imports null unless the job starts from imported rows
  * @param startsJob false if a new job is to be stored as cancelled
+ * @param allowsDrop whether an update drops the views and sinks that its file lacks
  */
 record SubmitRequest(
     String name,
@@ -43,7 +44,8 @@ record SubmitRequest(
     @Nullable OriginRequest origin,
     @Nullable ImportRequest imports,
     JobFile file,
-    boolean startsJob) {
+    boolean startsJob,
+    boolean allowsDrop) {
   static final int MAX_AGGREGATE_COUNT = 100_000;
 
   private record JobFileError(String error, int line, int column, String cause) {}
@@ -74,10 +76,8 @@ record SubmitRequest(
     if (imports != null && origin != null) {
       throw HttpException.ofBadRequest("import excludes from and from_copy");
     }
-    if (root.hasNonNull("start") && !root.get("start").isBoolean()) {
-      throw HttpException.ofBadRequest("start must be true or false");
-    }
-    boolean startsJob = !root.hasNonNull("start") || root.get("start").booleanValue();
+    boolean startsJob = getBoolean(root, "start", /* defaultValue= */ true);
+    boolean allowsDrop = getBoolean(root, "allow_drop", /* defaultValue= */ false);
     if (!startsJob && (imports != null || origin != null)) {
       throw HttpException.ofBadRequest("start=false excludes import, from and from_copy");
     }
@@ -116,7 +116,8 @@ record SubmitRequest(
         origin,
         imports,
         new JobFile(sql, parameters),
-        startsJob);
+        startsJob,
+        allowsDrop);
   }
 
   /** Returns the views of a new job with {@code sql} that differ from those of {@code plan}. */
@@ -162,6 +163,13 @@ record SubmitRequest(
       parameters.put(entry.getKey(), getText("parameters." + entry.getKey(), entry.getValue()));
     }
     return parameters;
+  }
+
+  private static boolean getBoolean(JsonNode root, String field, boolean defaultValue) {
+    if (root.hasNonNull(field) && !root.get(field).isBoolean()) {
+      throw HttpException.ofBadRequest(field + " must be true or false");
+    }
+    return root.hasNonNull(field) ? root.get(field).booleanValue() : defaultValue;
   }
 
   static String getText(String field, JsonNode value) {

@@ -288,7 +288,7 @@ public final class TopicClaimKeeper implements AutoCloseable {
     ClusterState state = clusterState.get();
     for (JobState job : state.getJobs()) {
       JobTopology topology = job.getTopology();
-      for (int index = 0; index < topology.results().size(); index++) {
+      for (int index : topology.plan().listActiveSinks()) {
         ResultTopic topic = topology.results().get(index);
         TopicClaim claim = job.getDefinition().getClaim(index);
         if (!claim.isLost() && !topic.hasOtherOwner(topics.getStorage())) {

@@ -53,7 +53,7 @@ final class TruncationCheckWait {
   }
 
   private CompletableFuture<JobStatus> continueWait(JobStatus status, JobStatistics statistics) {
-    statistics.listSources().forEach(this::recordCheckCount);
+    statistics.listPrimarySources().forEach(this::recordCheckCount);
     int partition = checkedPartitions.nextClearBit(0);
     if (partition >= job.countSources()
         || !status.truncatedSources().isEmpty()
@@ -63,7 +63,7 @@ final class TruncationCheckWait {
     if (System.nanoTime() - deadlineNanos >= 0) {
       throw HttpException.ofUnavailable(
           "%s has not confirmed that its partition still has all counted records, so an added view might count less; try again when it runs"
-              .formatted(job.getTaskName(TaskId.ofSource(partition))));
+              .formatted(job.getTaskName(TaskId.ofSource(job.findPrimaryGroup(), partition))));
     }
     return CompletableFuture.runAsync(
             () -> {},
@@ -73,7 +73,7 @@ final class TruncationCheckWait {
 
   private void recordCheckCount(TaskStatistics source) {
     Long checkCount = source.values().get(TaskMetric.TRUNCATION_CHECKS);
-    if (checkCount != null && source.task().stage() == 0) {
+    if (checkCount != null) {
       int partition = source.task().index();
       long firstCount =
           firstCheckCounts.computeIfAbsent(

@@ -19,6 +19,7 @@ final class ViewCodec {
   private static final byte[] OK = ",\"status\":\"ok\",\"row\":".getBytes(US_ASCII);
   private static final byte[] ABSENT = ",\"status\":\"absent\"".getBytes(US_ASCII);
   private static final byte[] EXPIRED = ",\"status\":\"expired\"".getBytes(US_ASCII);
+  private static final byte[] ERASED = ",\"status\":\"erased\"".getBytes(US_ASCII);
   private static final byte[] UNAVAILABLE = ",\"status\":\"unavailable\"".getBytes(US_ASCII);
 
   /** The length of {@code 123Z} at the end of a time. */
@@ -90,7 +91,13 @@ final class ViewCodec {
 
   void writeRow(byte[] key, ReadResult result, ByteWriter json) {
     json.writeByte('{');
-    rowFormatter.writeFields(key, 0, key.length, result.row(), result.blobs(), json);
+    rowFormatter.writeFields(
+        key,
+        0,
+        key.length,
+        view.layout().padWords(result.row()),
+        view.layout().padBlobs(result.blobs()),
+        json);
     writeRaw(TIME_FIELD, json);
     if (result.completeThroughMillis() <= 0) {
       writeRaw(NULL, json);
@@ -131,6 +138,7 @@ final class ViewCodec {
       }
       case ABSENT -> writeRaw(ABSENT, json);
       case EXPIRED -> writeRaw(EXPIRED, json);
+      case ERASED -> writeRaw(ERASED, json);
       case UNAVAILABLE -> writeRaw(UNAVAILABLE, json);
     }
   }

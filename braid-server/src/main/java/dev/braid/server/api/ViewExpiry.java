@@ -8,16 +8,15 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The expiry of one view with a retention, in a {@link JobReport}. */
 record ViewExpiry(String view, @Nullable String horizon, @Nullable Long expiredCount) {
   static List<ViewExpiry> describeViews(JobTopology job, JobStatistics statistics) {
     List<ViewPlan> views = job.plan().views();
-    return IntStream.range(0, views.size())
+    return job.plan().listActiveViews().stream()
         .filter(view -> views.get(view).findExpiringWindow().isPresent())
-        .mapToObj(view -> describeView(views.get(view).name(), view, statistics))
+        .map(view -> describeView(views.get(view).name(), view, statistics))
         .toList();
   }
 

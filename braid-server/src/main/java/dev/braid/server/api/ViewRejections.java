@@ -3,16 +3,17 @@ package dev.braid.server.api;
 import dev.braid.core.job.JobTopology;
 import dev.braid.server.api.RejectionLedger.PartitionRejections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The number of records that one view lacks because it has rejected them, in a {@link JobReport}.
  */
 record ViewRejections(String view, long rejectedCount) {
   static List<ViewRejections> describeViews(JobTopology job, List<PartitionRejections> partitions) {
-    List<String> names = Labels.listViewNames(job);
-    return IntStream.range(0, names.size())
-        .mapToObj(view -> new ViewRejections(names.get(view), sumCounts(partitions, view)))
+    return job.plan().listActiveViews().stream()
+        .map(
+            view ->
+                new ViewRejections(
+                    job.plan().views().get(view).name(), sumCounts(partitions, view)))
         .toList();
   }
 

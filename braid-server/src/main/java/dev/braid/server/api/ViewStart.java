@@ -3,7 +3,6 @@ package dev.braid.server.api;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ViewGroup;
 import dev.braid.core.plan.SourcePlan;
-import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,22 +20,22 @@ record ViewStart(String view, String startFrom, List<Long> startOffsets, long sk
     Arrays.setAll(
         lowestOffsets,
         partition ->
-            IntStream.range(0, job.countGroups())
+            job.listActiveGroups().stream()
                 .mapToLong(group -> job.getGroup(group).startOffsets().get(partition))
                 .min()
                 .orElseThrow());
     List<ViewStart> starts = new ArrayList<>();
-    for (int index = 0; index < job.countGroups(); index++) {
+    for (int index : job.listActiveGroups()) {
       ViewGroup group = job.getGroup(index);
       long skippedOffsets =
           IntStream.range(0, lowestOffsets.length)
               .mapToLong(
                   partition -> group.startOffsets().get(partition) - lowestOffsets[partition])
               .sum();
-      for (ViewPlan view : job.listViews(index)) {
+      for (String view : Labels.listViewNames(job.selectGroup(index))) {
         starts.add(
             new ViewStart(
-                view.name(),
+                view,
                 formatStart(group.source().startMillis()),
                 group.startOffsets(),
                 skippedOffsets));

@@ -25,9 +25,12 @@ public final class ViewMetrics {
         List<ViewPlan> views = topology.plan().views();
         task.rejectedCountsByView()
             .forEach(
-                (view, count) ->
+                (view, count) -> {
+                  if (!views.get(view).isDropped()) {
                     rejectedCounts.merge(
-                        new Series(topology.name(), views.get(view).name()), count, Long::sum));
+                        new Series(topology.name(), views.get(view).name()), count, Long::sum);
+                  }
+                });
       }
     }
     rejectedCounts.forEach(

@@ -252,9 +252,11 @@ final class OffsetCommitter implements AutoCloseable {
   /** The consumer group of a job in a copied store is the original's. */
   private boolean mayBeCopy(JobState job) {
     return job.getTopology().input().hasOtherGroupOwner(topics.getStorage())
-        || job.getTopology().results().stream()
+        || job.getTopology().listActiveResults().stream()
             .anyMatch(topic -> topic.hasOtherOwner(topics.getStorage()))
-        || !job.getDefinition().claims().stream().allMatch(TopicClaim::isHeld);
+        || !job.getTopology().plan().listActiveSinks().stream()
+            .map(job::getClaim)
+            .allMatch(TopicClaim::isHeld);
   }
 
   /** A cluster that has kept most of its first coordinators runs on no copy of the store. */

@@ -34,6 +34,7 @@ import dev.braid.server.api.Readiness;
 import dev.braid.server.api.WorkerRoutes;
 import dev.braid.server.exit.ExitWatcher;
 import dev.braid.server.http.Router;
+import dev.braid.server.metrics.HealthMetrics;
 import dev.braid.server.metrics.SampleSet;
 import dev.braid.server.metrics.TaskMetrics;
 import dev.braid.server.metrics.ViewMetrics;
@@ -255,7 +256,7 @@ public final class WorkerNode {
   private Node startServing(NodeResources resources) {
 
     taskTransport.acceptConnections(runtime.nodeAcceptor);
-    heartbeatLoop.setStateMachine(agent::step);
+    heartbeatLoop.setStateMachine(this::stepAgent);
     runtime.metrics.addSource(
         () ->
             taskLoops
@@ -280,6 +281,12 @@ public final class WorkerNode {
         () -> Readiness.of(agent.isReady(), agent.isCutOff()),
         // A drain would preload a faulty source, and so run it, on another worker.
         timeout -> crashes.reportExitingTask() ? Optional.empty() : prepareExit(timeout));
+  }
+
+  private long stepAgent() {
+    long deadlineNanos = agent.step();
+    rounds.recordRoundTrip(agent.getHealth().roundTripMillis(), SystemClock.INSTANCE.getNanos());
+    return deadlineNanos;
   }
 
   private Optional<StopOutcome> prepareExit(Duration timeout) {
@@ -382,6 +389,7 @@ public final class WorkerNode {
             .collect(Collectors.toMap(JobTopology::id, JobTopology::name));
     taskMetrics.addSamples(tasks, jobNames, samples);
     loadReporter.addSamples(samples);
+    HealthMetrics.addSamples(agent.getHealth(), samples);
     ViewMetrics.addSamples(tasks, agent.getClusterState(), samples);
     samples.addGauge(
         "state_memory_bytes", "Heap that task state uses.", storeResources.getUsedMemoryBytes());

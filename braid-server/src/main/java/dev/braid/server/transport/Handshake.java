@@ -17,7 +17,7 @@ public record Handshake(String scope, String address, int version) {
   static final int MAX_BYTES = 16 << 10;
 
   private static final int MAGIC = 0x44495242;
-  private static final int VERSION = 9;
+  private static final int VERSION = 10;
 
   public Handshake(String scope, String address) {
     this(scope, address, VERSION);

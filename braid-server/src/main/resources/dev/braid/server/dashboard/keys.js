@@ -195,7 +195,7 @@ async function readRows(batch) {
 }
 
 function recordResult(entry, { status, row }) {
-  const isAnswered = status === "ok" || status === "absent";
+  const isAnswered = status === "ok" || status === "absent" || status === "erased";
   const color = row?.version === entry.row?.version ? "inactive" : "healthy";
   entry.activity = [...entry.activity, isAnswered ? color : "critical"].slice(-ACTIVITY_LENGTH);
   entry.status = status;

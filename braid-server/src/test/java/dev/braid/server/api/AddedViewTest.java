@@ -23,6 +23,7 @@ import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
 import dev.braid.sql.StoredView;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,7 +67,13 @@ class AddedViewTest {
     SubmitRequest request = parseUpdate(status, UPDATED_SQL);
     JobUpdate update =
         new JobUpdate(
-            job, request.plan(), List.of(0L), Map.of(), request.recompiledViews(), request.file());
+            job,
+            request.plan(),
+            List.of(0L),
+            Map.of(),
+            request.recompiledViews(),
+            request.file(),
+            /* allowsDrop= */ false);
 
     JobTopology updated = PlanChange.comparePlans(job, request.plan()).applyTo(job, update);
     JobTopology moved = KafkaAddresses.adoptAddresses(updated, request.plan());
@@ -78,6 +85,73 @@ class AddedViewTest {
     assertThat(countDeltas(reloaded.selectGroup(0), "yes")).isZero();
     assertThat(countDeltas(reloaded.selectGroup(1), "yes")).isOne();
     assertThat(countDeltas(reloaded.selectGroup(1), "invalid")).isZero();
+  }
+
+  @Test
+  void droppedViewRejectsRecordsOnlyForTheStrictViewsThatWereAddedBeforeItsDrop()
+      throws JobFileException {
+    String secondView =
+        " CREATE MATERIALIZED VIEW counts AS SELECT k, COUNT(*) AS n FROM events GROUP BY k;";
+    String source = FIRST_SQL.substring(0, FIRST_SQL.indexOf(';') + 1);
+    JobTopology job =
+        createStatus(JobCompiler.compileJob(FIRST_SQL + secondView, Map.of()), List.of())
+            .topology();
+
+    job = applyUpdate(job, source + secondView + secondView.replace("counts", "later"));
+
+    assertThat(countDeltas(job.selectGroup(0), "yes")).isOne();
+    assertThat(countDeltas(job.selectGroup(0), "invalid")).isZero();
+    assertThat(countDeltas(job.selectGroup(1), "invalid")).isOne();
+  }
+
+  @Test
+  void droppedViewRejectsNoRecordWithoutStrictTypes() throws JobFileException {
+    String firstSql = FIRST_SQL.replace(", strict_types = 'true'", "");
+    String secondView =
+        " CREATE MATERIALIZED VIEW counts AS SELECT k, COUNT(*) AS n FROM events GROUP BY k;";
+    JobTopology job =
+        createStatus(JobCompiler.compileJob(firstSql + secondView, Map.of()), List.of()).topology();
+
+    job = applyUpdate(job, firstSql.substring(0, firstSql.indexOf(';') + 1) + secondView);
+
+    byte[] value = "{\"k\":\"a\",\"paid\":\"invalid\"}".getBytes(UTF_8);
+    List<Integer> views = new ArrayList<>();
+    assertThat(
+            new RecordEvaluator(job.plan(), InputRules.V2)
+                .evaluateRecord(
+                    value,
+                    0,
+                    value.length,
+                    (view, key, start, length, delta, blobs) -> views.add(view)))
+        .isNull();
+    assertThat(views).containsExactly(1);
+  }
+
+  @Test
+  void droppedViewsKeepTheirNamesAndCountTowardTheLimit() throws JobFileException {
+    JobTopology job =
+        createStatus(JobCompiler.compileJob(FIRST_SQL, Map.of()), List.of()).topology();
+    for (int index = 1; index < TaskId.MAX_STAGE_COUNT; index++) {
+      job = applyUpdate(job, FIRST_SQL.replace("payments", "payments_" + index));
+    }
+    JobTopology fullJob = job;
+
+    assertThat(fullJob.listActiveGroups()).containsExactly(TaskId.MAX_STAGE_COUNT - 1);
+    assertThat(fullJob.listTasks()).hasSize((int) fullJob.countTasks());
+    assertThatThrownBy(() -> applyUpdate(fullJob, FIRST_SQL))
+        .hasMessageContaining("view 'payments' was dropped");
+    assertThatThrownBy(() -> applyUpdate(fullJob, FIRST_SQL.replace("payments", "last")))
+        .hasMessageContaining("65 views including the dropped ones");
+  }
+
+  /** Returns the updated job after a round trip through its stored form. */
+  private static JobTopology applyUpdate(JobTopology job, String sql) throws JobFileException {
+    JobPlan plan = JobCompiler.compileJob(sql, Map.of());
+    JobTopology updated =
+        PlanChange.comparePlans(job, plan, /* allowsDrop= */ true)
+            .applyTo(job, new JobUpdate(job, plan, List.of(0L), Map.of()));
+    ObjectMapper mapper = new ObjectMapper();
+    return mapper.convertValue(mapper.valueToTree(updated), JobTopology.class);
   }
 
   private static int countDeltas(JobTopology group, String paid) {

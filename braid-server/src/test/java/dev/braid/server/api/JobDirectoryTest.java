@@ -12,28 +12,28 @@ class JobDirectoryTest {
 
   @Test
   void jobIsNotFoundOnlyIfAMajorityAgreesAndNoneObjects() {
-    assertThat(judgeStatus("sellers", EMPTY, EMPTY)).isEqualTo(404);
-    assertThat(judgeStatus("sellers")).isEqualTo(503);
-    assertThat(judgeStatus("sellers", EMPTY)).isEqualTo(503);
-    assertThat(judgeStatus("sellers", EMPTY, EMPTY, RUNNING)).isEqualTo(503);
+    assertThat(checkStatus("sellers", EMPTY, EMPTY)).isEqualTo(404);
+    assertThat(checkStatus("sellers")).isEqualTo(503);
+    assertThat(checkStatus("sellers", EMPTY)).isEqualTo(503);
+    assertThat(checkStatus("sellers", EMPTY, EMPTY, RUNNING)).isEqualTo(503);
   }
 
   @Test
   void unknownViewOfAKnownJobIsNotFound() {
-    assertThat(judgeStatus("buyers", RUNNING, RUNNING)).isEqualTo(404);
+    assertThat(checkStatus("buyers", RUNNING, RUNNING)).isEqualTo(404);
   }
 
   @Test
   void cancelledJobIsAConflictUnlessItWasJustResumed() {
-    assertThat(judgeStatus("sellers", CANCELLED, CANCELLED)).isEqualTo(409);
-    assertThat(judgeStatus("sellers", CANCELLED, RUNNING)).isEqualTo(503);
+    assertThat(checkStatus("sellers", CANCELLED, CANCELLED)).isEqualTo(409);
+    assertThat(checkStatus("sellers", CANCELLED, RUNNING)).isEqualTo(503);
   }
 
   private static JobListing createListing(String state) {
     return new JobListing(List.of(new JobListing.Entry("job", state, List.of("sellers"))));
   }
 
-  private static int judgeStatus(String view, JobListing... listings) {
+  private static int checkStatus(String view, JobListing... listings) {
     return JobDirectory.judgeListings(List.of(listings), 3, "job", view)
         .getResponse()
         .status()

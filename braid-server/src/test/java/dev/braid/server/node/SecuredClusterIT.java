@@ -39,12 +39,12 @@ class SecuredClusterIT {
 
     for (Node node : cluster.listNodes()) {
       for (String token : new String[] {null, "wrong", "a".repeat(32), READ_TOKEN + "x"}) {
-        TestClient stranger = new TestClient(node, http, token);
-        assertThat(stranger.get("/readyz").status()).isEqualTo(200);
+        TestClient unlisted = new TestClient(node, http, token);
+        assertThat(unlisted.get("/readyz").status()).isEqualTo(200);
         for (String path : List.of(job.getRowPath(), "/v1/jobs", "/v1/cluster", "/metrics")) {
-          assertThat(stranger.get(path).status()).as(path).isEqualTo(401);
+          assertThat(unlisted.get(path).status()).as(path).isEqualTo(401);
         }
-        assertThat(stranger.delete("/v1/jobs/job").status()).isEqualTo(401);
+        assertThat(unlisted.delete("/v1/jobs/job").status()).isEqualTo(401);
       }
       TestClient reader = new TestClient(node, http, READ_TOKEN);
       for (String path : List.of("/v1/jobs/job", "/v1/jobs/job/tasks", "/v1/cluster", "/metrics")) {

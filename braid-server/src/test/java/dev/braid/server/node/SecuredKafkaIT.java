@@ -167,6 +167,25 @@ class SecuredKafkaIT {
   }
 
   @Test
+  void sinkOfALargeTopicNeedsNoFurtherPermission() throws Exception {
+    String name = "plain-large";
+    String topic = name + "-results";
+    String address = addressesByListener.get("plain");
+    CountingJob job = new CountingJob(cluster, name);
+    cluster.kafka.createTopic(topic, 32, Map.of("cleanup.policy", "compact"));
+    createAcls(allowOperations(ResourceType.TOPIC, topic, "Write"));
+    assertThat(job.submitJob(client, address, address).status()).isEqualTo(201);
+    List<String> expectedRows = new ArrayList<>();
+
+    for (int count = 1; count <= 4; count++) {
+      String row = "{\"shop\":\"a\",\"n\":%1$d,\"version\":%1$d}".formatted(count);
+      expectedRows.add(row);
+      job.checkProgress(List.of(client));
+      assertThat(waitForResult(topic, row)).isEqualTo(expectedRows);
+    }
+  }
+
+  @Test
   void submissionWithoutDescribeOnTheClusterIsRefused() throws Exception {
     String address = addressesByListener.get("plain");
     CountingJob job = new CountingJob(cluster, "plain-denied");
@@ -407,7 +426,8 @@ class SecuredKafkaIT {
         TestSecrets.createAuthority(authority).formatCertificate());
   }
 
-  private static void waitForResult(String topic, String expectedRow) {
+  /** Returns the rows of {@code topic}, once they include {@code expectedRow}. */
+  private static List<String> waitForResult(String topic, String expectedRow) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers", cluster.kafka.getBootstrapServers(),
@@ -425,6 +445,7 @@ class SecuredKafkaIT {
             consumer.poll(Duration.ofMillis(100)).forEach(record -> rows.add(record.value()));
             assertThat(rows).contains(expectedRow);
           });
+      return rows;
     }
   }
 }

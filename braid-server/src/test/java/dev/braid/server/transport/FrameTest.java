@@ -37,7 +37,7 @@ class FrameTest {
   void handshakeOfAnotherVersionIsRefused() {
     Frame frame = new Handshake("scope", "host:1").encodeFrame();
     assertThat(Handshake.decodeFrame(frame)).isEqualTo(new Handshake("scope", "host:1"));
-    for (byte version : new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 10}) {
+    for (byte version : new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 11}) {
       frame.payload()[Integer.BYTES] = version;
       assertThatThrownBy(() -> Handshake.decodeFrame(frame))
           .hasMessageContaining("has format version " + version);

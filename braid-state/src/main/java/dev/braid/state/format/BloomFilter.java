@@ -29,13 +29,19 @@ final class BloomFilter {
   /** Probes the filter that fills {@code bytes} from {@code offset} to the end. */
   static boolean mayContain(byte[] bytes, int offset, long hash) {
     int line = offset + getLineOffset(hash, bytes.length - offset);
+    // A branch on each bit would be mispredicted half of the time.
+    int matches = 1;
     for (int probe = 0; probe < PROBE_COUNT; probe++) {
       int bit = getProbeBit(hash, probe);
-      if ((bytes[line + (bit >>> 3)] & (1 << (bit & 7))) == 0) {
-        return false;
-      }
+      matches &= bytes[line + (bit >>> 3)] >> (bit & 7);
     }
-    return true;
+    return matches != 0;
+  }
+
+  /** Returns the sum of the first and the last byte of the line that {@link #mayContain} reads. */
+  static int touchLine(byte[] bytes, int offset, long hash) {
+    int line = offset + getLineOffset(hash, bytes.length - offset);
+    return bytes[line] + bytes[line + LINE_BYTES - 1];
   }
 
   /** Uses the lower half of the hash, since a segment's keys share their uppermost bits. */

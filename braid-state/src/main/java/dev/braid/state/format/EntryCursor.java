@@ -1,11 +1,11 @@
 package dev.braid.state.format;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowExtension;
 import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 
@@ -21,9 +21,14 @@ import java.util.Arrays;
  * bytes   the row's words as zigzag varints, then its blobs, if rows have any; otherwise without trailing zeros
  * bytes   after blobs: the words beyond {@link RowMerger#getOriginalWidth}
  * </pre>
+ *
+ * A table with a {@link RowExtension} adds 2^29 to the first varint. After the optional blob, such
+ * an entry has varints of the extension's {@code endWord} and {@code endBlob}, that many words and
+ * blobs, and then the remaining words.
  */
 public final class EntryCursor {
   static final int OPTIONAL_BLOB_FLAG = 1 << 30;
+  static final int EXTENSION_FLAG = 1 << 29;
 
   private final ByteReader reader;
   private int entryOffset;
@@ -32,6 +37,7 @@ public final class EntryCursor {
   private int valueOffset;
   private boolean isDelta;
   private boolean hasOptionalBlob;
+  private boolean hasExtension;
 
   /** Creates a cursor that is positioned before the first entry of the range. */
   public EntryCursor(byte[] bytes, int offset, int length) {
@@ -47,7 +53,8 @@ public final class EntryCursor {
     int tag = reader.readVarInt();
     isDelta = (tag & 1) != 0;
     hasOptionalBlob = (tag & OPTIONAL_BLOB_FLAG) != 0;
-    keyLength = (tag & ~OPTIONAL_BLOB_FLAG) >>> 1;
+    hasExtension = (tag & EXTENSION_FLAG) != 0;
+    keyLength = (tag & ~(OPTIONAL_BLOB_FLAG | EXTENSION_FLAG)) >>> 1;
     keyOffset = reader.skipBytes(keyLength);
     valueOffset = reader.skipBytes(reader.readVarInt());
     return true;
@@ -87,6 +94,16 @@ public final class EntryCursor {
     return KeyHash.hashKey(getArray(), keyOffset, keyLength);
   }
 
+  /** Fills {@code hashes} with those of the following keys, and returns their number. */
+  public int hashNextKeys(long[] hashes) {
+    EntryCursor next = new EntryCursor(getArray(), reader.getPosition(), reader.getRemaining());
+    int count = 0;
+    while (count < hashes.length && next.advanceEntry()) {
+      hashes[count++] = next.hashKey();
+    }
+    return count;
+  }
+
   public boolean isDelta() {
     return isDelta;
   }
@@ -101,6 +118,11 @@ public final class EntryCursor {
 
   /** Decodes the value of a row of {@code layout}. */
   public void readValue(RowMerger layout, long[] target, byte[][] blobs) {
+    RowExtension extension = layout.getExtension();
+    if (extension != null) {
+      readExtendedValue(layout, extension, target, blobs);
+      return;
+    }
     readValue(
         target,
         0,
@@ -117,6 +139,9 @@ public final class EntryCursor {
       int width,
       byte[][] blobs,
       int requiredBlobCount) {
+    if (hasExtension) {
+      throw new FormatException("entry has an extension, but its table has none");
+    }
     ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
     if (requiredBlobCount < blobs.length) {
       blobs[requiredBlobCount] = hasOptionalBlob ? value.readSizedBytes() : null;
@@ -136,6 +161,41 @@ public final class EntryCursor {
     }
   }
 
+  int getRemainingBytes() {
+    return reader.getRemaining();
+  }
+
+  private void readExtendedValue(
+      RowMerger layout, RowExtension extension, long[] target, byte[][] blobs) {
+    ByteReader value = new ByteReader(getArray(), valueOffset, reader.getPosition() - valueOffset);
+    Arrays.fill(target, 0, layout.getWidth(), 0);
+    Arrays.fill(blobs, null);
+    if (hasOptionalBlob) {
+      blobs[extension.endBlob()] = value.readSizedBytes();
+    }
+    int wordCount = hasExtension ? value.readVarInt() : extension.firstWord();
+    int blobCount = hasExtension ? value.readVarInt() : extension.firstBlob();
+    if (wordCount > extension.endWord() || blobCount > extension.endBlob()) {
+      throw new FormatException(
+          "entry has %d words and %d blobs, which exceeds %s"
+              .formatted(wordCount, blobCount, extension));
+    }
+    int firstWordAfterBlobs = hasExtension ? extension.endWord() : layout.getOriginalWidth();
+    readPresentWords(value, target, 0, wordCount);
+    readPresentWords(value, target, extension.endWord(), firstWordAfterBlobs);
+    Blobs.readBlobs(value, blobs, blobCount);
+    readPresentWords(value, target, firstWordAfterBlobs, layout.getWidth());
+    if (value.hasRemaining()) {
+      throw new FormatException("entry has more than " + layout.getWidth() + " words");
+    }
+  }
+
+  private static void readPresentWords(ByteReader value, long[] target, int fromWord, int toWord) {
+    for (int word = fromWord; word < toWord && value.hasRemaining(); word++) {
+      target[word] = value.readSignedVarLong();
+    }
+  }
+
   int compareKeys(EntryCursor other) {
     return Arrays.compareUnsigned(
         getArray(),
@@ -146,11 +206,7 @@ public final class EntryCursor {
         other.keyOffset + other.keyLength);
   }
 
-  void copyEntry(ByteWriter target) {
-    target.writeBytes(getArray(), entryOffset, reader.getPosition() - entryOffset);
-  }
-
-  void copyEntry(long hash, RunBuilder target) {
+  void copyEntry(long hash, EntryConsumer target) {
     target.addEntry(hash, getArray(), entryOffset, reader.getPosition() - entryOffset);
   }
 }

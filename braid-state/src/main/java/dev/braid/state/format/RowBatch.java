@@ -5,11 +5,13 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import dev.braid.state.table.RowExtension;
 import dev.braid.state.table.RowMerger;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rows with distinct keys, copied on the event loop so that another thread can encode them. */
 public final class RowBatch {
@@ -19,6 +21,7 @@ public final class RowBatch {
   private final int originalWidth;
   private final int width;
   private final int requiredBlobCount;
+  private final @Nullable RowExtension extension;
   private final ByteWriter keys;
   private final int[] keyOffsets;
   private final long[] words;
@@ -31,26 +34,35 @@ public final class RowBatch {
   private long prefetchedSum;
 
   public RowBatch(int width, int blobCount, int rowCapacity) {
-    this(width, width, blobCount, blobCount, rowCapacity);
+    this(width, width, blobCount, blobCount, null, rowCapacity, EXPECTED_KEY_BYTES);
   }
 
-  public RowBatch(RowMerger layout, int rowCapacity) {
+  public RowBatch(RowMerger layout, int rowCapacity, int expectedKeyBytes) {
     this(
         layout.getOriginalWidth(),
         layout.getWidth(),
         layout.getRequiredBlobCount(),
         layout.getBlobCount(),
-        rowCapacity);
+        layout.getExtension(),
+        rowCapacity,
+        expectedKeyBytes);
   }
 
   private RowBatch(
-      int originalWidth, int width, int requiredBlobCount, int blobCount, int rowCapacity) {
+      int originalWidth,
+      int width,
+      int requiredBlobCount,
+      int blobCount,
+      @Nullable RowExtension extension,
+      int rowCapacity,
+      int expectedKeyBytes) {
+    this.extension = extension;
     this.requiredBlobCount = requiredBlobCount;
     this.originalWidth = originalWidth;
     this.blobs = new BlobTable(blobCount);
     this.blobBuffer = Blobs.createBlobs(blobCount);
     this.width = width;
-    this.keys = new ByteWriter(Math.multiplyExact(rowCapacity, EXPECTED_KEY_BYTES));
+    this.keys = new ByteWriter(Math.multiplyExact(rowCapacity, expectedKeyBytes));
     this.keyOffsets = new int[rowCapacity + 1];
     this.words = new long[Math.multiplyExact(rowCapacity, width)];
   }
@@ -78,7 +90,7 @@ public final class RowBatch {
   /** Encodes the rows as entries in the order in which they were added. */
   public byte[] encodeEntries() {
     ByteWriter target = new ByteWriter();
-    EntryWriter entries = new EntryWriter(target, requiredBlobCount);
+    EntryWriter entries = new EntryWriter(target, requiredBlobCount, extension);
     for (int row = 0; row < rowCount; row++) {
       writeEntry(row, entries);
     }
@@ -98,7 +110,7 @@ public final class RowBatch {
     RunBuilder run = new RunBuilder(segmentBytes, blockBytes);
     run.reserveCapacity(keys.size() + rowCount * (2L * width + 2) + blobs.getMemoryBytes());
     ByteWriter entry = new ByteWriter();
-    EntryWriter entryWriter = new EntryWriter(entry, requiredBlobCount);
+    EntryWriter entryWriter = new EntryWriter(entry, requiredBlobCount, extension);
     for (int index = 0; index < rowCount; index++) {
       if (index % PREFETCHED_ROW_COUNT == 0) {
         prefetchRows(rows, index, Math.min(rowCount, index + PREFETCHED_ROW_COUNT));
@@ -119,7 +131,9 @@ public final class RowBatch {
       sum += keyOffsets[row] + words[row * width] + words[(row + 1) * width - 1];
     }
     for (int index = fromIndex; index < toIndex; index++) {
-      sum += ByteWords.readWord(keys.getArray(), keyOffsets[(int) rows[index]]);
+      int row = (int) rows[index];
+      sum += ByteWords.readWord(keys.getArray(), keyOffsets[row]);
+      sum += ByteWords.readWord(keys.getArray(), keyOffsets[row + 1]);
     }
     prefetchedSum = sum;
   }

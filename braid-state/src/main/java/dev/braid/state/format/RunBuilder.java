@@ -10,7 +10,7 @@ import java.util.List;
  * Cuts entries, added in order of signed hash and then of key, into blocks and segments. Entries
  * with equal hashes stay in one block.
  */
-final class RunBuilder {
+final class RunBuilder implements EntryConsumer {
   private final int segmentBytes;
   private final int blockBytes;
   private ByteWriter data = new ByteWriter(0);
@@ -34,8 +34,8 @@ final class RunBuilder {
     }
   }
 
-  /** Adds the encoded entry at {@code offset}, whose key has {@code hash}. */
-  void addEntry(long hash, byte[] entry, int offset, int length) {
+  @Override
+  public void addEntry(long hash, byte[] entry, int offset, int length) {
     if (data.size() - blockOffset >= blockBytes && hash != lastHash) {
       finishBlock();
       if (data.size() >= segmentBytes) {

@@ -5,8 +5,10 @@ import dev.braid.state.Horizon;
 import dev.braid.state.KeyFilter;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowMerger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,7 @@ public final class RunMerger {
 
   private int inputsWithMoreSegments;
   private long suppliedBytes;
-  private @Nullable Horizon rowHorizon;
+  private @Nullable Predicate<long[]> keptWords;
 
   /**
    * If {@code includesOldestRun}, a delta without an older entry becomes a whole value. The output
@@ -59,7 +61,8 @@ public final class RunMerger {
     this.cursors = new EntryCursor[inputCount];
     this.hashes = new long[inputCount];
     this.inputsWithMoreSegments = (1 << inputCount) - 1;
-    this.mergedEntryWriter = new EntryWriter(mergedEntry, merger.getRequiredBlobCount());
+    this.mergedEntryWriter =
+        new EntryWriter(mergedEntry, merger.getRequiredBlobCount(), merger.getExtension());
     this.mergedValue = new long[merger.getWidth()];
     this.entryValue = new long[merger.getWidth()];
     this.mergedBlobs = Blobs.createBlobs(merger.getBlobCount());
@@ -69,7 +72,14 @@ public final class RunMerger {
   /** Also omits the rows that have expired by their own time. It must precede the first segment. */
   public void expireRows(Horizon horizon) {
     // Otherwise an entry of an older run would become the key's row again.
-    rowHorizon = includesOldestRun && horizon.rowTime() != null ? horizon : null;
+    if (includesOldestRun && horizon.rowTime() != null) {
+      selectRows(words -> !horizon.isRowExpired(words, 0));
+    }
+  }
+
+  /** Omits the entries whose merged words do not match {@code filter}. */
+  void selectRows(Predicate<long[]> filter) {
+    keptWords = filter;
   }
 
   public boolean isSegmentNeeded(int input) {
@@ -96,14 +106,24 @@ public final class RunMerger {
    */
   public List<EncodedSegment> mergeEntries() {
     output.reserveCapacity(suppliedBytes);
-    while (!output.hasSegments() && inputsWithEntry != 0 && getInputsNeedingSegment() == 0) {
-      int candidates = findLowestHashes();
-      mergeKey(Integer.bitCount(candidates) == 1 ? candidates : selectLowestKey(candidates));
+    while (!output.hasSegments() && canMergeKey()) {
+      mergeKey(output);
     }
     if (isFinished()) {
       output.finishRun();
     }
     return output.takeSegments();
+  }
+
+  /** Like {@link #mergeEntries}, but passes the entries to {@code target} and builds no run. */
+  void mergeEntriesInto(EntryConsumer target) {
+    while (canMergeKey()) {
+      mergeKey(target);
+    }
+  }
+
+  private boolean canMergeKey() {
+    return inputsWithEntry != 0 && getInputsNeedingSegment() == 0;
   }
 
   private int getInputsNeedingSegment() {
@@ -138,20 +158,22 @@ public final class RunMerger {
     return selected;
   }
 
-  /** Writes the key at which the inputs in the mask {@code holders} stand, and advances them. */
-  private void mergeKey(int holders) {
+  /** Writes the lowest key, and advances the inputs that stand at it. */
+  private void mergeKey(EntryConsumer target) {
+    int candidates = findLowestHashes();
+    int holders = Integer.bitCount(candidates) == 1 ? candidates : selectLowestKey(candidates);
     EntryCursor entry = getCursor(holders);
     if (entry.hasKeyIn(keptKeys)) {
-      writeKey(holders, entry);
+      writeKey(holders, entry, target);
     }
     for (int rest = holders; rest != 0; rest &= rest - 1) {
       advanceInput(Integer.numberOfTrailingZeros(rest));
     }
   }
 
-  private void writeKey(int holders, EntryCursor entry) {
+  private void writeKey(int holders, EntryCursor entry, EntryConsumer target) {
     long hash = hashes[Integer.numberOfTrailingZeros(holders)];
-    if (entry.isDelta()) {
+    if (entry.isDelta() && (includesOldestRun || Integer.bitCount(holders) > 1)) {
       entry.readValue(merger, mergedValue, mergedBlobs);
       boolean isDelta = true;
       for (int older = holders & (holders - 1); older != 0 && isDelta; older &= older - 1) {
@@ -160,8 +182,11 @@ public final class RunMerger {
         merger.mergeBlobs(mergedBlobs, entryBlobs, 0);
         isDelta = getCursor(older).isDelta();
       }
-      if (rowHorizon != null && rowHorizon.isRowExpired(mergedValue, 0)) {
+      if (keptWords != null && !keptWords.test(mergedValue)) {
         return;
+      }
+      if (merger.isErased(mergedValue, 0)) {
+        Arrays.fill(mergedBlobs, null);
       }
       mergedEntry.clear();
       mergedEntryWriter.writeKey(
@@ -172,15 +197,15 @@ public final class RunMerger {
           mergedBlobs);
       mergedEntryWriter.writeValue(
           mergedValue, 0, merger.getOriginalWidth(), mergedValue.length, mergedBlobs);
-      output.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
-    } else if (rowHorizon == null || !isWholeEntryExpired(entry, rowHorizon)) {
-      entry.copyEntry(hash, output);
+      target.addEntry(hash, mergedEntry.getArray(), 0, mergedEntry.size());
+    } else if (keptWords == null || matchesWords(entry, keptWords)) {
+      entry.copyEntry(hash, target);
     }
   }
 
-  private boolean isWholeEntryExpired(EntryCursor entry, Horizon expiry) {
+  private boolean matchesWords(EntryCursor entry, Predicate<long[]> filter) {
     entry.readValue(merger, entryValue, entryBlobs);
-    return expiry.isRowExpired(entryValue, 0);
+    return filter.test(entryValue);
   }
 
   private void advanceInput(int input) {

@@ -64,9 +64,16 @@ public final class SegmentIndex {
 
   /** Returns the only block that can hold a key with {@code hash}, or {@link #NO_BLOCK}. */
   public int findBlock(long hash) {
-    return BloomFilter.mayContain(bytes, getEntryOffset(blockCount), hash)
-        ? findFloorBlock(hash)
-        : NO_BLOCK;
+    return mayContain(hash) ? findFloorBlock(hash) : NO_BLOCK;
+  }
+
+  public boolean mayContain(long hash) {
+    return BloomFilter.mayContain(bytes, getEntryOffset(blockCount), hash);
+  }
+
+  /** Brings what {@link #mayContain} reads into the processor's cache, and returns any number. */
+  public int prefetchFilter(long hash) {
+    return BloomFilter.touchLine(bytes, getEntryOffset(blockCount), hash);
   }
 
   public int getBlockCount() {

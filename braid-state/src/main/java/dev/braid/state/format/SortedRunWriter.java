@@ -32,7 +32,8 @@ public final class SortedRunWriter {
    */
   public static void encodeEntry(
       RowMerger layout, byte[] key, long[] words, byte[][] blobs, ByteWriter target) {
-    EntryWriter writer = new EntryWriter(target, layout.getRequiredBlobCount());
+    EntryWriter writer =
+        new EntryWriter(target, layout.getRequiredBlobCount(), layout.getExtension());
     writer.writeKey(key, 0, key.length, /* isDelta= */ false, blobs);
     writer.writeValue(
         Arrays.copyOf(words, layout.getWidth()),

@@ -9,6 +9,7 @@ import dev.braid.state.format.Manifest;
 import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.Section;
 import dev.braid.state.format.SegmentDescriptor;
+import dev.braid.state.table.RowExtension;
 import dev.braid.state.table.RowMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -185,7 +186,9 @@ final class CheckpointLoader {
     }
     RowMerger layout = context.specification.merger();
     int lazyWidth = checkpoint.manifest().lazyWidth();
-    if (lazyWidth < layout.getOriginalWidth() || lazyWidth > layout.getWidth()) {
+    RowExtension extension = layout.getExtension();
+    int minWidth = layout.getOriginalWidth() - (extension == null ? 0 : extension.countWords());
+    if (lazyWidth < minWidth || lazyWidth > layout.getWidth()) {
       checkWidth("lazy", lazyWidth, layout.getWidth());
     }
     checkWidth(

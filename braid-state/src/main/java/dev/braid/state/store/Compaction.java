@@ -77,6 +77,7 @@ final class Compaction {
   }
 
   private void continueAfterMerge(List<EncodedSegment> completed) {
+    context.resources.compactionProgressNanos = context.getNanos();
     pendingOperationCount = 1;
     completed.forEach(this::storeSegment);
     for (int input = 0; input < inputs.size(); input++) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Compactor {
   private static final int MAX_RUNNING_COMPACTIONS = 3;
   private static final long PERMIT_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long PROGRESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final StoreContext context;
   private final RunSet runSet;
@@ -23,6 +24,7 @@ final class Compactor {
   private final BlockReader blocks;
   private final CompactionPolicy policy;
   private final ExpiredRuns expiredRuns;
+  private final ErasureSchedule erasures;
   private final List<Compaction> running = new ArrayList<>();
 
   /** The runs for which the policy last had nothing to do, and how many were compactable. */
@@ -30,6 +32,7 @@ final class Compactor {
 
   private int settledCompactableCount;
   private long nextAttemptNanos;
+  private boolean isAwaitingPermit;
   private @Nullable Horizon horizon;
 
   Compactor(
@@ -37,7 +40,9 @@ final class Compactor {
       RunSet runSet,
       SegmentUploader uploader,
       SegmentReader segments,
-      BlockReader blocks) {
+      BlockReader blocks,
+      ErasureSchedule erasures) {
+    this.erasures = erasures;
     this.context = context;
     this.runSet = runSet;
     this.uploader = uploader;
@@ -63,7 +68,9 @@ final class Compactor {
     if (nowNanos < nextAttemptNanos) {
       return nextAttemptNanos;
     }
-    while (running.size() < MAX_RUNNING_COMPACTIONS && haveRunsChanged()) {
+    isAwaitingPermit = false;
+    while (running.size() < MAX_RUNNING_COMPACTIONS
+        && (haveRunsChanged() || !erasures.chooseInputs(nowNanos).isEmpty())) {
       List<Run> inputs = policy.chooseInputs(runSet.getRuns(), nowNanos);
       if (inputs.isEmpty()) {
         inputs =
@@ -76,16 +83,29 @@ final class Compactor {
         inputs = expiredRuns.chooseInputs(runSet.getRuns(), horizon);
       }
       if (inputs.isEmpty()) {
+        inputs = erasures.chooseInputs(nowNanos);
+      }
+      if (inputs.isEmpty()) {
         settledRuns = runSet.getRuns();
         settledCompactableCount = countCompactableRuns();
       } else if (getPermits(inputs).tryAcquirePermit()) {
         startCompaction(inputs);
       } else {
+        isAwaitingPermit = true;
         nextAttemptNanos = nowNanos + PERMIT_POLL_NANOS;
         return nextAttemptNanos;
       }
     }
     return Clock.NEVER;
+  }
+
+  /**
+   * Returns whether a compaction is running or waits for a permit, and the worker's compactions
+   * make progress. They make none while the object store or the disk hangs.
+   */
+  boolean isCatchingUp() {
+    return (!running.isEmpty() || isAwaitingPermit)
+        && context.getNanos() - context.resources.compactionProgressNanos < PROGRESS_TIMEOUT_NANOS;
   }
 
   /** Returns the objects that the current runs and the running compactions use. */

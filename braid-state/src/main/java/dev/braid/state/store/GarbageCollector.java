@@ -27,7 +27,7 @@ final class GarbageCollector {
   private final StoreContext context;
   private final Set<ObjectName> knownObjects = new TreeSet<>();
   private final Set<ObjectName> unreferencedObjects = new TreeSet<>();
-  private final Set<ObjectName> doomedObjects = new HashSet<>();
+  private final Set<ObjectName> objectsPendingDeletion = new HashSet<>();
   private final ArrayDeque<ObjectName> dueObjects = new ArrayDeque<>(0);
   private @Nullable Set<ObjectName> confirmedObjects;
   private Set<ObjectName> pinnedObjects = Set.of();
@@ -113,7 +113,7 @@ final class GarbageCollector {
   /** Repeats the deletions that are running, since {@code onDeleted} must follow those too. */
   void deleteSupersededCheckpoints(Runnable onDeleted) {
     List<ObjectName> names =
-        Stream.concat(unreferencedObjects.stream(), doomedObjects.stream())
+        Stream.concat(unreferencedObjects.stream(), objectsPendingDeletion.stream())
             .filter(name -> name.isCheckpoint() && name.epoch() == context.specification.epoch())
             .sorted()
             .toList();
@@ -131,7 +131,7 @@ final class GarbageCollector {
         name,
         () -> {
           unreferencedObjects.remove(name);
-          doomedObjects.remove(name);
+          objectsPendingDeletion.remove(name);
           deleteNextObject(names, onDeleted);
         });
   }
@@ -145,7 +145,7 @@ final class GarbageCollector {
       ObjectName name = names.next();
       if (!fallbackObjects.contains(name) && !pinnedObjects.contains(name)) {
         names.remove();
-        if (doomedObjects.add(name)) {
+        if (objectsPendingDeletion.add(name)) {
           garbage.add(name);
         }
       }
@@ -181,7 +181,7 @@ final class GarbageCollector {
           name,
           () -> {
             runningDeleteCount--;
-            doomedObjects.remove(name);
+            objectsPendingDeletion.remove(name);
           });
     }
   }

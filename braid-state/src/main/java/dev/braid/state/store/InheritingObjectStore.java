@@ -44,17 +44,10 @@ final class InheritingObjectStore implements ObjectStore {
       objects.get(resolveName(name), callback);
       return;
     }
-    objects.get(
-        name,
-        Callback.of(
-            manifest -> {
-              if (manifest.isPresent()) {
-                callback.handleSuccess(manifest);
-              } else {
-                getParentManifest(callback);
-              }
-            },
-            callback::handleFailure));
+    // The child's keys wait for this reply, so both manifests are requested together.
+    ManifestRead read = new ManifestRead(callback);
+    objects.get(childManifestName, Callback.of(read::handleChildManifest, read::handleFailure));
+    objects.get(parentManifestName, Callback.of(read::handleParentManifest, read::handleFailure));
   }
 
   @Override
@@ -122,15 +115,44 @@ final class InheritingObjectStore implements ObjectStore {
         .isPresent();
   }
 
-  private void getParentManifest(Callback<Optional<StoredObject>> callback) {
-    objects.get(
-        parentManifestName,
-        Callback.of(
-            manifest ->
-                callback.handleSuccess(
-                    manifest.map(
-                        object -> new StoredObject(object.content(), INHERITED_MANIFEST_TAG))),
-            callback::handleFailure));
+  /** Completes its callback once, with the child's manifest or else the parent's. */
+  private static final class ManifestRead {
+    private final Callback<Optional<StoredObject>> callback;
+    private Optional<StoredObject> childManifest = Optional.empty();
+    private Optional<StoredObject> parentManifest = Optional.empty();
+    private int pendingCount = 2;
+    private @Nullable Exception failure;
+
+    ManifestRead(Callback<Optional<StoredObject>> callback) {
+      this.callback = callback;
+    }
+
+    void handleChildManifest(Optional<StoredObject> manifest) {
+      childManifest = manifest;
+      completeRequest();
+    }
+
+    void handleParentManifest(Optional<StoredObject> manifest) {
+      parentManifest =
+          manifest.map(object -> new StoredObject(object.content(), INHERITED_MANIFEST_TAG));
+      completeRequest();
+    }
+
+    void handleFailure(Exception exception) {
+      failure = exception;
+      completeRequest();
+    }
+
+    private void completeRequest() {
+      if (--pendingCount > 0) {
+        return;
+      }
+      if (failure == null || childManifest.isPresent()) {
+        callback.handleSuccess(childManifest.or(() -> parentManifest));
+      } else {
+        callback.handleFailure(failure);
+      }
+    }
   }
 
   /** Completes its callback once, after both listings. */

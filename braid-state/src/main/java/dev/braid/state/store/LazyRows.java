@@ -53,6 +53,11 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
+  public void amendRow(int row, long[] delta) {
+    table.amendRow(row, delta);
+  }
+
+  @Override
   public void mergeBlobs(int row, byte[][] blobs) {
     table.mergeBlobs(row, blobs);
   }
@@ -102,6 +107,11 @@ final class LazyRows implements LazyTable {
   @Override
   public boolean readRow(int row, long[] target) {
     return table.readValue(row, target) || loadAndRead(row, target, loader.getPriority(row));
+  }
+
+  @Override
+  public boolean isLoaded(int row) {
+    return table.isWhole(table.rows.getFlags(row));
   }
 
   @Override

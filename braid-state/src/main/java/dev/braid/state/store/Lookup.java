@@ -3,7 +3,6 @@ package dev.braid.state.store;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.table.Blobs;
-import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowMerger;
 import java.util.Arrays;
 import java.util.List;
@@ -40,10 +39,10 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   boolean hasFoundDelta;
   boolean isFinished;
 
-  Lookup(int row, byte[] key, RowMerger merger, Consumer<Lookup> onResumable) {
+  Lookup(int row, byte[] key, long hash, RowMerger merger, Consumer<Lookup> onResumable) {
     this.row = row;
     this.key = key;
-    this.hash = KeyHash.hashKey(key, 0, key.length);
+    this.hash = hash;
     this.value = new long[merger.getWidth()];
     this.blobs = Blobs.createBlobs(merger.getBlobCount());
     this.onResumable = onResumable;
@@ -53,9 +52,9 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
     return OVERHEAD_BYTES + key.length + (long) value.length * Long.BYTES;
   }
 
-  void beginSearch(List<Run> currentRuns) {
+  void beginSearch(List<Run> currentRuns, int firstRunIndex) {
     runs = currentRuns;
-    runIndex = 0;
+    runIndex = firstRunIndex;
     index = null;
     Arrays.fill(value, 0);
     Arrays.fill(blobs, null);

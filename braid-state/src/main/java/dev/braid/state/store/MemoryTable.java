@@ -48,6 +48,7 @@ final class MemoryTable {
   final PagedRowTable rows;
   final BlobTable blobs;
   private final RowMerger merger;
+  private final boolean canErase;
   private final int width;
   private final byte[][] blobBuffer;
   private final MemoryAccount memory;
@@ -73,6 +74,7 @@ final class MemoryTable {
 
   MemoryTable(RowMerger merger, MemoryAccount memory, boolean hasAllKeys) {
     this.merger = merger;
+    this.canErase = merger.canErase();
     this.width = merger.getWidth();
     this.memory = memory;
     this.hasAllKeys = hasAllKeys;
@@ -93,8 +95,15 @@ final class MemoryTable {
 
   void mergeDelta(int row, long[] delta) {
     int flags = rows.getFlags(row);
-    int repeatedFlag =
-        (flags & WHOLE) == 0 && (flags & (DIRTY | STORED_DELTA)) != 0 ? RowFlags.REPEATED : 0;
+    if ((flags & WHOLE) == 0 && (flags & (DIRTY | STORED_DELTA)) != 0) {
+      rows.setFlags(row, flags | RowFlags.REPEATED);
+    }
+    amendRow(row, delta);
+  }
+
+  /** Like {@link #mergeDelta}, but it does not set {@link RowFlags#REPEATED}. */
+  void amendRow(int row, long[] delta) {
+    int flags = rows.getFlags(row);
     if ((flags & dirtyFlag) == 0) {
       if ((flags & DIRTY) != 0) {
         captureRow(row);
@@ -102,11 +111,18 @@ final class MemoryTable {
       }
       addDirtyRow(row);
     }
-    rows.setFlags(row, flags | dirtyFlag | REFERENCED | repeatedFlag);
+    rows.setFlags(row, flags | dirtyFlag | REFERENCED);
     merger.merge(rows.getPage(row), rows.getValueOffset(row), delta, 0);
+    if (isErased(row)) {
+      blobs.clearRow(row);
+    }
   }
 
   void mergeBlobs(int row, byte[][] source) {
+    if (isErased(row)) {
+      blobs.clearRow(row);
+      return;
+    }
     int growthBytes = blobs.mergeRow(row, source, merger);
     dirtyExtraBytes += hasFlag(row, dirtyFlag) ? growthBytes : 0;
   }
@@ -268,7 +284,7 @@ final class MemoryTable {
 
   /** Returns the batch that {@link #captureRows} fills with the dirty rows as they are now. */
   RowBatch beginSnapshot() {
-    RowBatch batch = new RowBatch(merger, dirtyRowCount);
+    RowBatch batch = new RowBatch(merger, dirtyRowCount, rows.getInlineKeyBytes());
     snapshot = batch;
     snapshotRows = dirtyRows;
     nextSnapshotRow = snapshotRows.nextSetBit(0);
@@ -303,9 +319,18 @@ final class MemoryTable {
     snapshotRows = new BitSet();
   }
 
+  /** Returns whether the row may have a delta that is in the open snapshot, and in no run yet. */
+  boolean hasDeltaInSnapshot(int row) {
+    return snapshotRows.get(row) && hasFlag(row, STORED_DELTA);
+  }
+
   /** Returns whether some values are in a snapshot but in no run yet. */
   boolean hasOpenSnapshot() {
     return snapshot != null;
+  }
+
+  private boolean isErased(int row) {
+    return canErase && merger.isErased(rows.getPage(row), rows.getValueOffset(row));
   }
 
   private void addDirtyRow(int row) {

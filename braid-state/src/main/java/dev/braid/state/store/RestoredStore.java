@@ -25,6 +25,8 @@ final class RestoredStore {
   /** Above this number of runs, compactions have fallen behind. */
   private static final int MAX_RUN_COUNT_FOR_SPILLS = 32;
 
+  private static final int MAX_RUN_COUNT_FOR_INPUT = 48;
+
   /** The store has an outage if a checkpoint waits for this long and no PUT completes. */
   private static final long MIN_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -45,6 +47,7 @@ final class RestoredStore {
   private final RowExpirer expirer;
   private final RunDownloader downloader;
   private final CacheRefiller refiller;
+  private final ErasureSchedule erasures;
   private final Compactor compactor;
   private final RunScrubber scrubber;
   private final GarbageCollector collector;
@@ -86,7 +89,8 @@ final class RestoredStore {
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.refiller = new CacheRefiller(context, cache, segments);
-    this.compactor = new Compactor(context, runSet, uploader, segments, blocks);
+    this.erasures = new ErasureSchedule(context, runSet);
+    this.compactor = new Compactor(context, runSet, uploader, segments, blocks, erasures);
     this.scrubber = new RunScrubber(context, runSet, compactor);
     this.expirer = new RowExpirer(table);
     this.collector =
@@ -124,6 +128,7 @@ final class RestoredStore {
       deadline = Math.min(deadline, refiller.refillNextSegment(nowNanos));
       inheritedRuns.maybeRequestBackup();
     }
+    deadline = Math.min(deadline, erasures.getDeadlineNanos(nowNanos));
     deadline = Math.min(deadline, backup.step(nowNanos));
     cache.submitReads();
     deadline = Math.min(deadline, segments.startFetches(nowNanos));
@@ -202,7 +207,8 @@ final class RestoredStore {
     // No run is rewritten before the first checkpoint.
     return isFlushNeeded()
         || backup.isCheckpointNeeded()
-        || (!mayWrite && !inheritedRuns.isIndependent());
+        || (context.specification.merger().canErase() && runSet.hasExpiredObjects())
+        || (!mayWrite && (!inheritedRuns.isIndependent() || erasures.checkDue(context.getNanos())));
   }
 
   private boolean isFlushNeeded() {
@@ -213,13 +219,24 @@ final class RestoredStore {
   }
 
   /**
-   * Only memory that a checkpoint or the evictor frees can stop the input. Pinned rows are released
-   * only after a catch-up, which itself needs input.
+   * Only memory that a checkpoint, the evictor or a compaction frees can stop the input. Pinned
+   * rows are released only after a catch-up, which itself needs input.
    */
   boolean isFull() {
     reportMemory();
-    return context.memory.isOverBudget()
-        && (hasManyDirtyRows() || table.hasOpenSnapshot() || isEvicting);
+    return hasCompactionBacklog()
+        || (context.memory.isOverBudget()
+            && (hasManyDirtyRows() || table.hasOpenSnapshot() || isEvicting));
+  }
+
+  /**
+   * Input that outpaces the compactions has to wait for them, because each run adds to the memory
+   * of scans and to the cost of lookups. Restored runs cannot be merged before their download.
+   */
+  private boolean hasCompactionBacklog() {
+    return runSet.getRuns().size() > MAX_RUN_COUNT_FOR_INPUT
+        && downloader.isFinished()
+        && compactor.isCatchingUp();
   }
 
   long estimateRowCapacity() {

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 final class RowEvictor {
   private static final int VISITED_ROWS_PER_STEP = 8192;
   private static final int EVICTED_ROWS_PER_REPORT = 16;
+  private static final int PREFETCHED_ROW_COUNT = 32;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A pinned row with fewer bytes in blobs is not worth another lookup. */
@@ -34,6 +35,7 @@ final class RowEvictor {
       pausedUntilNanos = 0;
       return Clock.NEVER;
     }
+    int prefetchedGroup = -1;
     for (int visitCount = 0; visitCount < VISITED_ROWS_PER_STEP; visitCount++) {
       if (rows.getRowCount() == 0 || (!isUnderPressure && !rows.isSparse())) {
         return Clock.NEVER;
@@ -49,6 +51,13 @@ final class RowEvictor {
       int row = rows.findNextRow(nextRow);
       row = row == PagedRowTable.NO_ROW ? rows.findNextRow(0) : row;
       nextRow = row + 1;
+      if (isUnderPressure && row / PREFETCHED_ROW_COUNT != prefetchedGroup) {
+        prefetchedGroup = row / PREFETCHED_ROW_COUNT;
+        rows.prefetchRemovals(
+            row,
+            (prefetchedGroup + 1) * PREFETCHED_ROW_COUNT,
+            RowFlags.PINS | RowFlags.DIRTY | RowFlags.REFERENCED);
+      }
       boolean isPinned = table.hasFlag(row, RowFlags.PINS);
       if (!(isPinned ? isUnderPressure && visitPinnedRow(row) : visitRow(row, isUnderPressure))) {
         fruitlessVisitCount++;

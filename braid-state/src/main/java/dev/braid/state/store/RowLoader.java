@@ -4,8 +4,10 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.format.EntryCursor;
 import dev.braid.state.format.SegmentIndex;
 import dev.braid.state.table.Blobs;
+import dev.braid.state.table.KeyHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -48,6 +50,7 @@ final class RowLoader {
   private final ArrayDeque<Lookup> lookupsAfterSnapshot = new ArrayDeque<>(0);
   private final Consumer<Lookup> onResumable = this::queueResumable;
   private final ByteWriter keyBuffer = new ByteWriter(0);
+  private final FilterSearch filters = new FilterSearch();
   private final long[] entryValue;
   private final byte[][] entryBlobs;
   private final IntArrayList requestedRows = new IntArrayList(0);
@@ -88,16 +91,9 @@ final class RowLoader {
     } else if (priority != LookupPriority.READER && ++searchCount > MAX_SEARCHES_PER_STEP) {
       // The row was requested when it was pinned, or a later poll starts its lookup.
       context.requestStep();
-    } else if (table.getLookupCount() < getLookupLimit(priority)) {
-      Lookup lookup = createLookup(row);
-      lookup.priority = priority;
-      if (!continueSearch(lookup) && !lookup.isFinished) {
-        table.addLookup(lookup);
-        prefetchIndexes(lookup);
-        context.requestStep();
-      }
-    } else if (!table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.MAY_BE_STORED)) {
-      completeIfNew(createLookup(row));
+    } else if (table.getLookupCount() < getLookupLimit(priority)
+        || !table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.MAY_BE_STORED)) {
+      startSearch(row, priority);
     }
   }
 
@@ -168,10 +164,34 @@ final class RowLoader {
     resumableLookups.addFetch(lookup.priority, lookup);
   }
 
-  private Lookup createLookup(int row) {
+  /** A row whose key the filters in memory exclude needs no lookup, so no limit applies to it. */
+  private void startSearch(int row, LookupPriority priority) {
     keyBuffer.clear();
     table.rows.copyKey(row, keyBuffer);
-    return new Lookup(row, keyBuffer.toByteArray(), context.specification.merger(), onResumable);
+    long hash = KeyHash.hashKey(keyBuffer.getArray(), 0, keyBuffer.size());
+    List<Run> runs = runSet.getRuns();
+    boolean hasStoredDelta = table.hasFlag(row, RowFlags.STORED_DELTA);
+    int excludingCount = hasStoredDelta ? 0 : filters.countExcludingRuns(runs, hash);
+    if (!hasStoredDelta && excludingCount == runs.size()) {
+      Arrays.fill(entryValue, 0);
+      Arrays.fill(entryBlobs, null);
+      table.completeRow(row, entryValue, entryBlobs, false);
+    } else if (table.getLookupCount() < getLookupLimit(priority)) {
+      Lookup lookup =
+          new Lookup(
+              row, keyBuffer.toByteArray(), hash, context.specification.merger(), onResumable);
+      lookup.priority = priority;
+      if (!hasStoredDelta) {
+        lookup.beginSearch(runs, excludingCount);
+      }
+      if (!continueSearch(lookup) && !lookup.isFinished) {
+        table.addLookup(lookup);
+        prefetchIndexes(lookup);
+        context.requestStep();
+      }
+    } else if (runs.get(excludingCount).findSegment(hash).getIndex() != null) {
+      table.rows.setFlags(row, table.rows.getFlags(row) | RowFlags.MAY_BE_STORED);
+    }
   }
 
   private void raisePriority(Lookup lookup, LookupPriority priority) {
@@ -219,21 +239,6 @@ final class RowLoader {
         * Math.max(MIN_LOOKUP_LIMIT, context.memory.getShareBytes() / SHARE_BYTES_PER_LOOKUP);
   }
 
-  /** Completes the row if the filters in memory exclude its key, which needs no waiting lookup. */
-  private void completeIfNew(Lookup lookup) {
-    for (Run run : runSet.getRuns()) {
-      SegmentIndex index = run.findSegment(lookup.hash).getIndex();
-      if (index == null) {
-        return;
-      }
-      if (index.findBlock(lookup.hash) != SegmentIndex.NO_BLOCK) {
-        table.rows.setFlags(lookup.row, table.rows.getFlags(lookup.row) | RowFlags.MAY_BE_STORED);
-        return;
-      }
-    }
-    table.completeRow(lookup.row, lookup.value, lookup.blobs, false);
-  }
-
   /** Searches until the row is complete, and returns true, or until the lookup has to wait. */
   private boolean continueSearch(Lookup lookup) {
     if (lookup.runs == null) {
@@ -241,7 +246,7 @@ final class RowLoader {
         lookupsAfterSnapshot.add(lookup);
         return false;
       }
-      lookup.beginSearch(runSet.getRuns());
+      lookup.beginSearch(runSet.getRuns(), 0);
     }
     List<Run> runs = Objects.requireNonNull(lookup.runs);
     for (; lookup.runIndex < runs.size(); lookup.advanceRun()) {

@@ -25,6 +25,7 @@ final class RunScan implements KeyScan {
   /** Each sink of a view can have a scan. From this many pages in all on, none reads ahead. */
   private static final int MAX_STORE_PAGE_COUNT = 2 * MAX_PAGE_COUNT;
 
+  private static final int PREFETCHED_KEY_COUNT = 32;
   private static final int MIN_PAGE_BYTES = 4 << 10;
   private static final int MAX_PAGE_BYTES = 512 << 10;
 
@@ -66,6 +67,7 @@ final class RunScan implements KeyScan {
     this.filter = filter;
     this.sinceNanos = sinceNanos;
     this.position = fromHash;
+    this.isDense = context.wasScanDense;
     this.words = new long[context.specification.merger().getWidth()];
     this.blobs = Blobs.createBlobs(context.specification.merger().getBlobCount());
   }
@@ -75,6 +77,10 @@ final class RunScan implements KeyScan {
     for (EntryCursor entry; (entry = pollEntries()) != null; finishPage()) {
       if (advanceToOwnKey(entry)) {
         position = entry.hashKey();
+        if (pageKeyCount % PREFETCHED_KEY_COUNT == 0) {
+          long[] hashes = new long[PREFETCHED_KEY_COUNT];
+          table.rows.prefetchKeys(hashes, entry.hashNextKeys(hashes));
+        }
         pageKeyCount++;
         return Arrays.copyOfRange(
             entry.getArray(), entry.getKeyOffset(), entry.getKeyOffset() + entry.getKeyLength());
@@ -120,15 +126,9 @@ final class RunScan implements KeyScan {
    * Returns whether the page's entry includes every change of the key that has left {@code row}.
    */
   private boolean isEntryCurrent(ScanPage page, int row) {
-    if (table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.LOADING)) {
-      return false;
-    }
-    for (Run run : runSet.getRuns()) {
-      if (page.mayHaveLaterChange(run, position)) {
-        return false;
-      }
-    }
-    return true;
+    return !table.hasDeltaInSnapshot(row)
+        && !table.hasFlag(row, RowFlags.LOADING)
+        && !page.mayHaveLaterChange(runSet.getRuns(), position);
   }
 
   /** Returns the entries of the first page, or null if they are not merged yet or none is left. */
@@ -148,6 +148,7 @@ final class RunScan implements KeyScan {
     double storedBytes =
         ((double) page.endHash - page.fromHash) / 0x1p64 * Run.sumBytes(runSet.getRuns());
     isDense = (double) pageKeyCount * context.settings.blockBytes() >= storedBytes;
+    context.wasScanDense = isDense;
     pageKeyCount = 0;
     position = page.endHash;
     isFinished = position == RowPage.END;

@@ -24,6 +24,13 @@ final class ScanPage {
   private final EntrySelector selector;
   private final long createdNanos;
   private List<Run> runs;
+
+  /**
+   * The runs of the last {@link #mayHaveLaterChange}, and those that may be newer than the page.
+   */
+  private List<Run> comparedRuns = List.of();
+
+  private List<Run> laterRuns = List.of();
   private List<Segment> unreadSegments = new ArrayList<>();
   private List<List<EntryCursor>> blocksByRun = new ArrayList<>();
   private @Nullable EntryCursor entries;
@@ -89,18 +96,32 @@ final class ScanPage {
     return entries;
   }
 
-  /** Returns whether {@code run} may hold a change of a key that the page's entry lacks. */
-  boolean mayHaveLaterChange(Run run, long hash) {
-    if (run.newestChangeNanos < createdNanos || runs.contains(run)) {
-      return false;
+  /**
+   * Returns whether one of {@code currentRuns} may hold a change of a key that the page's entry
+   * lacks.
+   */
+  boolean mayHaveLaterChange(List<Run> currentRuns, long hash) {
+    if (!currentRuns.equals(comparedRuns)) {
+      comparedRuns = currentRuns;
+      laterRuns =
+          currentRuns.stream()
+              .filter(run -> run.newestChangeNanos >= createdNanos && !runs.contains(run))
+              .toList();
     }
-    SegmentIndex index = run.findSegment(hash).getIndex();
-    return index == null || index.findBlock(hash) != SegmentIndex.NO_BLOCK;
+    for (Run run : laterRuns) {
+      SegmentIndex index = run.findSegment(hash).getIndex();
+      if (index == null || index.findBlock(hash) != SegmentIndex.NO_BLOCK) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Releases the blocks and runs, since a pending read references the page for a whole outage. */
   void close() {
     runs = List.of();
+    comparedRuns = List.of();
+    laterRuns = List.of();
     unreadSegments = List.of();
     blocksByRun = List.of();
     addBufferBytes(-bufferBytes);
@@ -157,8 +178,8 @@ final class ScanPage {
     context.runInBackground(
         () -> selector.selectEntries(blocks, includesOldestRun),
         selected -> {
-          entries = new EntryCursor(selected, 0, selected.length);
-          addBufferBytes(selected.length - bufferBytes);
+          entries = selected;
+          addBufferBytes(selected.getArray().length - bufferBytes);
         });
   }
 

@@ -53,6 +53,9 @@ final class StoreContext {
   /** The open pages of all scans of the store. */
   int scanPageCount;
 
+  /** Whether the last page of any {@link RunScan} had many matches. The next scan assumes so. */
+  boolean wasScanDense;
+
   private final StoreEnvironment environment;
   private final ObjectStore objects;
   private final Runnable stepRequester;

@@ -38,6 +38,9 @@ public final class StoreResources {
 
   final Permits largeCompactions = new Permits(2);
 
+  /** When a compaction of any store last took a step. */
+  volatile long compactionProgressNanos = Long.MIN_VALUE / 2;
+
   /** See {@link LargeRestorePermit}. */
   final Permits largeRestores = new Permits(1);
 

@@ -29,6 +29,11 @@ final class LongKeyPool {
   /** All pages below this one are full. */
   private int freePageFloor;
 
+  /** Returns the size of the cells for a key of {@code keyLength} bytes. */
+  static long computeBytes(int keyLength) {
+    return (keyLength + CELL_KEY_BYTES - 1L) / CELL_KEY_BYTES * CELL_WORDS * Long.BYTES;
+  }
+
   long getUsedBytes() {
     return (long) usedCellCount * CELL_WORDS * Long.BYTES;
   }

@@ -14,11 +14,12 @@ import java.util.BitSet;
  *
  * <pre>
  * word 0     upper half of the hash (bits 32-63), key tag (24-31), the caller's flags (0-23)
- * word 1, 2  a key of up to 16 bytes, or else its first cell in the pool and its length
- * word 3...  the value
+ * word 1...  the key, or else its first cell in the pool and its length, in 2 to 8 words
+ * then       the value
  * </pre>
  *
- * The key tag is 0 in a free row, and otherwise 1 more than the key's length, capped at 17.
+ * The key tag is 0 in a free row, 255 for a key in the pool, and otherwise 1 more than the key's
+ * length. The table chooses the number of key words once, from the lengths of its first keys.
  */
 public final class PagedRowTable {
   public static final int NO_ROW = -1;
@@ -28,14 +29,15 @@ public final class PagedRowTable {
   private static final int MAX_WORDS_PER_PAGE = 16 << 10;
 
   private static final int FIRST_PAGE_MIN_ROWS = 4;
-  private static final int VALUE_WORD = 3;
-  private static final int INLINE_KEY_BYTES = 16;
-  private static final int LONG_KEY_TAG = INLINE_KEY_BYTES + 2;
+  private static final int MIN_KEY_WORDS = 2;
+  private static final int MAX_KEY_WORDS = 8;
+  private static final int SAMPLED_KEY_COUNT = 64;
+  private static final int LONG_KEY_TAG = 0xFF;
   private static final int KEY_TAG_SHIFT = 24;
   private static final int FLAG_MASK = (1 << KEY_TAG_SHIFT) - 1;
   private static final long[] NO_PAGE = new long[0];
 
-  private final int rowWords;
+  private final int width;
   private final int rowsPerPage;
   private final int pageShift;
   private final ShardedIndex index = new ShardedIndex();
@@ -45,6 +47,9 @@ public final class PagedRowTable {
   private int[] pageRowCounts = {0};
   private int pageCount;
   private int rowCount;
+  private int keyWords = MIN_KEY_WORDS;
+  private int rowWords;
+  private boolean hasChosenKeyWords;
 
   /** All rows below this one are in use. */
   private int freeRowFloor;
@@ -56,11 +61,13 @@ public final class PagedRowTable {
   private long prefetchedSum;
 
   public PagedRowTable(int width) {
-    this.rowWords = VALUE_WORD + width;
+    this.width = width;
+    this.rowWords = 1 + keyWords + width;
     this.rowsPerPage =
         Integer.highestOneBit(
             Math.max(
-                FIRST_PAGE_MIN_ROWS, Math.min(MAX_ROWS_PER_PAGE, MAX_WORDS_PER_PAGE / rowWords)));
+                FIRST_PAGE_MIN_ROWS,
+                Math.min(MAX_ROWS_PER_PAGE, MAX_WORDS_PER_PAGE / (1 + MAX_KEY_WORDS + width))));
     this.pageShift = Integer.numberOfTrailingZeros(rowsPerPage);
   }
 
@@ -142,19 +149,33 @@ public final class PagedRowTable {
     prefetchedSum = sum;
   }
 
-  /** Adds a key that has no row. */
-  public int insertRow(long hash, byte[] key, int offset, int length) {
-    int row = allocateRow();
-    long[] page = getPage(row);
-    int start = getRowOffset(row);
-    page[start] = (hash & 0xFFFFFFFF00000000L) | ((long) computeKeyTag(length) << KEY_TAG_SHIFT);
-    if (length <= INLINE_KEY_BYTES) {
-      page[start + 1] = ByteWords.readPrefix(key, offset, length);
-      page[start + 2] = ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
-    } else {
-      page[start + 1] = longKeys.addKey(key, offset, length);
-      page[start + 2] = length;
+  /**
+   * Loads what {@link #removeRow} reads for the rows from {@code fromRow} to {@code endRow - 1}
+   * that have none of {@code excludedFlags}.
+   */
+  public void prefetchRemovals(int fromRow, int endRow, int excludedFlags) {
+    long sum = prefetchedSum;
+    for (int row = fromRow; row < endRow; row++) {
+      sum += usedRows.get(row) ? getFlags(row) : 0;
     }
+    for (int row = fromRow; row < endRow; row++) {
+      if (usedRows.get(row) && (getFlags(row) & excludedFlags) == 0) {
+        long[] buckets = index.getBuckets(getUpperHash(row));
+        sum += buckets[getUpperHash(row) & (buckets.length - 1)];
+      }
+    }
+    prefetchedSum = sum;
+  }
+
+  /** Adds a key that has no row. It may change the page and the value offset of any row. */
+  public int insertRow(long hash, byte[] key, int offset, int length) {
+    if (rowCount == SAMPLED_KEY_COUNT && !hasChosenKeyWords) {
+      hasChosenKeyWords = true;
+      widenKeys(chooseKeyWords());
+    }
+    int row = allocateRow();
+    getPage(row)[getRowOffset(row)] = hash & 0xFFFFFFFF00000000L;
+    writeKey(row, key, offset, length);
     index.addRow((int) (hash >>> 32), row);
     return row;
   }
@@ -193,7 +214,7 @@ public final class PagedRowTable {
   }
 
   public int getValueOffset(int row) {
-    return getRowOffset(row) + VALUE_WORD;
+    return getRowOffset(row) + 1 + keyWords;
   }
 
   /** Returns the row's 24 flag bits, whose meaning is the caller's. */
@@ -221,6 +242,84 @@ public final class PagedRowTable {
     } else {
       target.writePrefix(page[start + 1], tag - 1);
       target.writePrefix(page[start + 2], tag - 1 - Long.BYTES);
+      for (int word = MIN_KEY_WORDS; word < keyWords; word++) {
+        target.writePrefix(page[start + 1 + word], tag - 1 - word * Long.BYTES);
+      }
+    }
+  }
+
+  /** Returns the length up to which a key is in its row. */
+  public int getInlineKeyBytes() {
+    return keyWords * Long.BYTES;
+  }
+
+  /** Sets the key and the key tag of a row whose tag is 0. */
+  private void writeKey(int row, byte[] key, int offset, int length) {
+    long[] page = getPage(row);
+    int start = getRowOffset(row);
+    page[start] |= (long) computeKeyTag(length) << KEY_TAG_SHIFT;
+    if (length > getInlineKeyBytes()) {
+      page[start + 1] = longKeys.addKey(key, offset, length);
+      page[start + 2] = length;
+      return;
+    }
+    page[start + 1] = readKeyWord(key, offset, length, 0);
+    page[start + 2] = readKeyWord(key, offset, length, 1);
+    for (int word = MIN_KEY_WORDS; word < keyWords; word++) {
+      page[start + 1 + word] = readKeyWord(key, offset, length, word);
+    }
+  }
+
+  /** Returns the number of key words with which the current keys take the least memory. */
+  private int chooseKeyWords() {
+    int bestWords = MIN_KEY_WORDS;
+    long bestBytes = Long.MAX_VALUE;
+    for (int words = MIN_KEY_WORDS; words <= MAX_KEY_WORDS; words++) {
+      int inlineBytes = words * Long.BYTES;
+      long totalBytes =
+          usedRows.stream()
+              .map(this::getKeyLength)
+              .mapToLong(
+                  length ->
+                      inlineBytes + (length > inlineBytes ? LongKeyPool.computeBytes(length) : 0))
+              .sum();
+      if (totalBytes < bestBytes) {
+        bestWords = words;
+        bestBytes = totalBytes;
+      }
+    }
+    return bestWords;
+  }
+
+  /** Copies all rows to pages with {@code newKeyWords}. Their numbers stay the same. */
+  private void widenKeys(int newKeyWords) {
+    if (newKeyWords == keyWords) {
+      return;
+    }
+    int newRowWords = 1 + newKeyWords + width;
+    for (int page = 0; page < pages.length; page++) {
+      int pageRows = pages[page].length / rowWords;
+      long[] widened = pageRows == 0 ? NO_PAGE : new long[pageRows * newRowWords];
+      for (int index = 0; index < pageRows; index++) {
+        int end = index + 1;
+        System.arraycopy(pages[page], index * rowWords, widened, index * newRowWords, 1 + keyWords);
+        System.arraycopy(
+            pages[page], end * rowWords - width, widened, end * newRowWords - width, width);
+      }
+      pages[page] = widened;
+    }
+    keyWords = newKeyWords;
+    rowWords = newRowWords;
+    usedRows.stream().forEach(this::maybeInlineKey);
+  }
+
+  private void maybeInlineKey(int row) {
+    if (getKeyTag(row) == LONG_KEY_TAG && getKeyLength(row) <= getInlineKeyBytes()) {
+      ByteWriter key = new ByteWriter();
+      copyKey(row, key);
+      longKeys.removeKey((int) getPage(row)[getRowOffset(row) + 1]);
+      getPage(row)[getRowOffset(row)] &= ~((long) LONG_KEY_TAG << KEY_TAG_SHIFT);
+      writeKey(row, key.getArray(), 0, key.size());
     }
   }
 
@@ -237,12 +336,17 @@ public final class PagedRowTable {
     }
     long[] page = getPage(row);
     int start = getRowOffset(row);
-    if (length > INLINE_KEY_BYTES) {
+    if (length > getInlineKeyBytes()) {
       return page[start + 2] == length
           && longKeys.matchesKey((int) page[start + 1], key, offset, length);
     }
-    return page[start + 1] == ByteWords.readPrefix(key, offset, length)
-        && page[start + 2] == ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
+    long difference =
+        (page[start + 1] ^ readKeyWord(key, offset, length, 0))
+            | (page[start + 2] ^ readKeyWord(key, offset, length, 1));
+    for (int word = MIN_KEY_WORDS; word < keyWords; word++) {
+      difference |= page[start + 1 + word] ^ readKeyWord(key, offset, length, word);
+    }
+    return difference == 0;
   }
 
   private int allocateRow() {
@@ -293,7 +397,11 @@ public final class PagedRowTable {
     return (int) getPage(row)[getRowOffset(row)] >>> KEY_TAG_SHIFT;
   }
 
-  private static int computeKeyTag(int keyLength) {
-    return Math.min(keyLength + 1, LONG_KEY_TAG);
+  private int computeKeyTag(int keyLength) {
+    return keyLength > getInlineKeyBytes() ? LONG_KEY_TAG : keyLength + 1;
+  }
+
+  private static long readKeyWord(byte[] key, int offset, int length, int word) {
+    return ByteWords.readPrefix(key, offset + word * Long.BYTES, length - word * Long.BYTES);
   }
 }

@@ -1,5 +1,7 @@
 package dev.braid.state.table;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Combines rows. The operation is associative and commutative, and its identity is a row of zeros
  * and null {@link Blobs}.
@@ -16,8 +18,29 @@ public interface RowMerger {
     return getWidth();
   }
 
+  /**
+   * Returns the inserted words and blobs, or null. {@link #getOriginalWidth} includes those words,
+   * and the blobs are the last required ones.
+   */
+  default @Nullable RowExtension getExtension() {
+    return null;
+  }
+
   /** Merges the words at {@code sourceOffset} into those at {@code targetOffset}. */
   void merge(long[] target, int targetOffset, long[] source, int sourceOffset);
+
+  /** Returns whether {@link #isErased} can be true. */
+  default boolean canErase() {
+    return false;
+  }
+
+  /**
+   * Returns whether the words at {@code offset} are those of an erased row. Its merge with any row
+   * is erased too, and a store discards its blobs.
+   */
+  default boolean isErased(long[] words, int offset) {
+    return false;
+  }
 
   /** Returns the number of blobs in a row. */
   default int getBlobCount() {

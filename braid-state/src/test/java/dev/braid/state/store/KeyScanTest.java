@@ -36,6 +36,12 @@ class KeyScanTest {
     assertThat(scan.keys).isEqualTo(listKeys(0, KEY_COUNT / 2));
     // The first pages start before the scan knows how many keys match.
     assertThat(scan.loadedRowCount).isGreaterThan(scan.keys.size() / 2);
+
+    worker.loop.runFor(10 * TestLoop.SECOND);
+    TestKeyScan nextScan =
+        finishScan(new TestKeyScan(task, words -> words[0] >= 2, sinceNanos, RowPage.START));
+
+    assertThat(nextScan.loadedRowCount).isGreaterThan(scan.loadedRowCount);
   }
 
   @Test
@@ -82,6 +88,22 @@ class KeyScanTest {
     task.repeatCheckpoints(5, 0, KEY_COUNT);
     worker.loop.runFor(10 * TestLoop.SECOND);
 
+    assertThat(finishScan(scan).keys).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void rowWhoseDeltaIsOnlyInAnOpenSnapshotDoesNotTakeItsPagesValue() {
+    TestKeyScan scan = startScan(1);
+    task.mergeKeys(0, KEY_COUNT);
+    task.beginCheckpoint();
+    // A second change moves each row's first delta into the snapshot.
+    task.mergeKeys(0, KEY_COUNT);
+    int loadedRowCount = scan.loadedRowCount;
+
+    scan.pollKeys(KEY_COUNT);
+
+    assertThat(scan.keys).hasSizeGreaterThan(1);
+    assertThat(scan.loadedRowCount).isEqualTo(loadedRowCount);
     assertThat(finishScan(scan).keys).hasSize(KEY_COUNT);
   }
 

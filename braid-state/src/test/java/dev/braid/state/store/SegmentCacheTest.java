@@ -21,7 +21,7 @@ class SegmentCacheTest {
             new StoreEnvironment(worker.objects, loop, loop.random, loop, worker.resources),
             new StoreSpecification(TestWorker.PREFIX, 1, worker.merger, TestTask.RESIDENT_WIDTH),
             () -> {});
-    RowBatch rows = new RowBatch(worker.merger, 1);
+    RowBatch rows = new RowBatch(worker.merger, 1, 16);
     rows.addRow(new long[TestTask.WIDTH], 0, Blobs.NONE, false);
     EncodedSegment encoded = rows.encodeRun(2048, 128).get(0);
     Segment segment = new Segment(encoded.describeAt(new ObjectName(1, 1, 1), 0), context);

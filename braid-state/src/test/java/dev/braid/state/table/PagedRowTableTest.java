@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -56,6 +58,27 @@ class PagedRowTableTest {
         assertThat(table.findRow(7, key, 0, length)).isEqualTo(PagedRowTable.NO_ROW);
         key[index] = 0;
       }
+    }
+  }
+
+  @Test
+  void keysOfTheFirstKeysLengthNeedNoPoolAndEarlierRowsKeepTheirContent() {
+    List<String> keys = new ArrayList<>(List.of("", "short", "x".repeat(41), "y".repeat(500)));
+    IntStream.range(0, 2_000).forEach(number -> keys.add("%036d".formatted(number)));
+    for (String key : keys) {
+      int row = insertRow(key);
+      table.setFlags(row, row);
+      table.getPage(row)[table.getValueOffset(row)] = -row;
+    }
+
+    assertThat(table.getInlineKeyBytes()).isEqualTo(40);
+    // A row has 7 words, and at most 32 bytes in the index.
+    assertThat(table.getMemoryBytes()).isLessThan(keys.size() * (7L * Long.BYTES + 32));
+    for (int row = 0; row < keys.size(); row++) {
+      assertThat(findRow(keys.get(row))).isEqualTo(row);
+      assertThat(copyKey(row)).isEqualTo(keys.get(row));
+      assertThat(table.getFlags(row)).isEqualTo(row);
+      assertThat(table.getPage(row)[table.getValueOffset(row)]).isEqualTo(-row);
     }
   }
 

@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.NetworkClient;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -54,12 +53,10 @@ final class BrokerConnections {
   /** Exceeds a long poll, so a running broker answers one of its requests within this time. */
   private static final long MIN_SILENCE_MILLIS = 1000;
 
-  /** {@code connectedBeforeNanos} excludes the connections that were established later. */
   private record Request(
       RequestClass requestClass,
       AbstractRequest.Builder<?> builder,
       int timeoutMillis,
-      OptionalLong connectedBeforeNanos,
       long submissionMillis,
       CompletableFuture<AbstractResponse> response) {}
 
@@ -78,7 +75,6 @@ final class BrokerConnections {
     @Nullable InetAddress ipAddress;
 
     boolean isEstablished;
-    long establishedNanos;
     @Nullable Request request;
     boolean hasStartedTransfer;
     long transferredBytes;
@@ -91,10 +87,6 @@ final class BrokerConnections {
     Connection(Node node, CompletableFuture<List<InetAddress>> lookup) {
       this.node = node;
       this.lookup = lookup;
-    }
-
-    boolean wasEstablishedBefore(long nanos) {
-      return isEstablished && establishedNanos - nanos < 0;
     }
 
     boolean hasHandshakeTimedOut(long nowMillis) {
@@ -146,12 +138,8 @@ final class BrokerConnections {
   }
 
   CompletableFuture<AbstractResponse> enqueueRequest(
-      RequestClass requestClass,
-      AbstractRequest.Builder<?> builder,
-      int timeoutMillis,
-      OptionalLong connectedBeforeNanos) {
-    CompletableFuture<AbstractResponse> response =
-        addToQueue(requestClass, builder, timeoutMillis, connectedBeforeNanos);
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
+    CompletableFuture<AbstractResponse> response = addToQueue(requestClass, builder, timeoutMillis);
     if (requestClass == RequestClass.METADATA || requestClass == RequestClass.CONTROLLER) {
       Futures.handleOutcome(
           response, answer -> {}, failure -> silence.recordLookupFailure(getNowMillis()));
@@ -175,35 +163,21 @@ final class BrokerConnections {
         addToQueue(
             RequestClass.METADATA,
             new MetadataRequest.Builder(List.of(), /* allowAutoTopicCreation= */ false),
-            ClientThread.REQUEST_TIMEOUT_MILLIS,
-            OptionalLong.empty()));
+            ClientThread.REQUEST_TIMEOUT_MILLIS));
   }
 
   private CompletableFuture<AbstractResponse> addToQueue(
-      RequestClass requestClass,
-      AbstractRequest.Builder<?> builder,
-      int timeoutMillis,
-      OptionalLong connectedBeforeNanos) {
+      RequestClass requestClass, AbstractRequest.Builder<?> builder, int timeoutMillis) {
     lastSubmissionMillis = getNowMillis();
     Request request =
         new Request(
-            requestClass,
-            builder,
-            timeoutMillis,
-            connectedBeforeNanos,
-            lastSubmissionMillis,
-            new CompletableFuture<>());
+            requestClass, builder, timeoutMillis, lastSubmissionMillis, new CompletableFuture<>());
     queuedRequests.add(request);
     return request.response();
   }
 
   boolean isFailing() {
     return lastFailure != null;
-  }
-
-  boolean hasConnectionBefore(long nanos) {
-    return connections.stream()
-        .anyMatch(open -> open.wasEstablishedBefore(nanos) && !network.connectionFailed(open.node));
   }
 
   boolean hasRecentThrottledResponse() {
@@ -236,11 +210,7 @@ final class BrokerConnections {
               >= request.requestClass().getMaxConnectionCount()) {
         continue;
       }
-      if (request.connectedBeforeNanos().isPresent()) {
-        if (dispatchToEarlierConnection(request, idleConnections, nowMillis)) {
-          requests.remove();
-        }
-      } else if (idleConnections.isEmpty()) {
+      if (idleConnections.isEmpty()) {
         state.connectingCount++;
         requiredCount++;
       } else {
@@ -262,27 +232,6 @@ final class BrokerConnections {
       }
       queuedRequests.clear();
     }
-  }
-
-  /** Sends or fails {@code request}, unless it has to wait for a busy connection. */
-  private boolean dispatchToEarlierConnection(
-      Request request, ArrayDeque<Connection> idleConnections, long nowMillis) {
-    long limitNanos = request.connectedBeforeNanos().orElseThrow();
-    for (Iterator<Connection> idle = idleConnections.iterator(); idle.hasNext(); ) {
-      Connection connection = idle.next();
-      if (connection.wasEstablishedBefore(limitNanos)) {
-        idle.remove();
-        transmitRequest(connection, request, nowMillis);
-        return true;
-      }
-    }
-    if (hasConnectionBefore(limitNanos)) {
-      return false;
-    }
-    failRequest(
-        request,
-        new KafkaException("Kafka broker " + address + " may have restarted since the last write"));
-    return true;
   }
 
   /**
@@ -361,7 +310,6 @@ final class BrokerConnections {
       if (network.isReady(connection.node, nowMillis)) {
         if (!connection.isEstablished) {
           connection.isEstablished = true;
-          connection.establishedNanos = System.nanoTime();
           connectFailureCount = 0;
           handshakeTimeoutCount = 0;
         }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.net.InetAddress;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -133,30 +132,8 @@ public final class ClientThread implements Executor, AutoCloseable {
       int timeoutMillis) {
     return connections
         .getConnections(broker)
-        .enqueueRequest(requestClass, request, timeoutMillis, OptionalLong.empty())
+        .enqueueRequest(requestClass, request, timeoutMillis)
         .thenApply(responseType::cast);
-  }
-
-  /**
-   * Sends {@code request} on a connection that was established before {@code limitNanos}, and so to
-   * a process that ran then. Without such a connection, it fails with no retriable exception.
-   */
-  public <R extends AbstractResponse> CompletableFuture<R> sendOnConnectionBefore(
-      long limitNanos,
-      Node broker,
-      AbstractRequest.Builder<?> request,
-      Class<R> responseType,
-      int timeoutMillis) {
-    RequestClass requestClass = RequestClass.selectDefaultClass(request.apiKey());
-    return connections
-        .getConnections(broker)
-        .enqueueRequest(requestClass, request, timeoutMillis, OptionalLong.of(limitNanos))
-        .thenApply(responseType::cast);
-  }
-
-  /** Returns whether {@link #sendOnConnectionBefore} has a connection now. */
-  public boolean hasConnectionBefore(Node broker, long limitNanos) {
-    return connections.getConnections(broker).hasConnectionBefore(limitNanos);
   }
 
   /** Returns true if a connection to {@code broker} has failed since its last response. */

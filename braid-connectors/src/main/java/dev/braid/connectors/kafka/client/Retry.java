@@ -12,20 +12,35 @@ public final class Retry<T> {
 
   private final ClientThread client;
   private final long timeoutNanos;
+  private final long minDelayNanos;
   private final Supplier<CompletableFuture<T>> attempt;
   private final long startNanos = System.nanoTime();
   private final CompletableFuture<T> result = new CompletableFuture<>();
 
-  private Retry(ClientThread client, Duration timeout, Supplier<CompletableFuture<T>> attempt) {
+  private Retry(
+      ClientThread client,
+      Duration timeout,
+      long minDelayNanos,
+      Supplier<CompletableFuture<T>> attempt) {
     this.client = client;
     this.timeoutNanos = timeout.toNanos();
+    this.minDelayNanos = Math.max(MIN_DELAY_NANOS, minDelayNanos);
     this.attempt = attempt;
   }
 
   /** Returns the first result, or the first failure that is final or comes after the timeout. */
   public static <T> CompletableFuture<T> repeatAttempt(
       ClientThread client, Duration timeout, Supplier<CompletableFuture<T>> attempt) {
-    Retry<T> retry = new Retry<>(client, timeout, attempt);
+    return repeatAttempt(client, timeout, MIN_DELAY_NANOS, attempt);
+  }
+
+  /** Like the method above, for a cause that is known to last about {@code minDelayNanos}. */
+  public static <T> CompletableFuture<T> repeatAttempt(
+      ClientThread client,
+      Duration timeout,
+      long minDelayNanos,
+      Supplier<CompletableFuture<T>> attempt) {
+    Retry<T> retry = new Retry<>(client, timeout, minDelayNanos, attempt);
     retry.startAttempt();
     return retry.result;
   }
@@ -38,7 +53,7 @@ public final class Retry<T> {
     long elapsedNanos = System.nanoTime() - startNanos;
     if (failure instanceof RetriableException && elapsedNanos < timeoutNanos) {
       // The delay adds at most a quarter to the time for which the cause lasts.
-      long delayNanos = Math.max(MIN_DELAY_NANOS, Math.min(elapsedNanos / 4, MAX_DELAY_NANOS));
+      long delayNanos = Math.min(Math.max(minDelayNanos, elapsedNanos / 4), MAX_DELAY_NANOS);
       client.scheduleAction(delayNanos, this::startAttempt);
     } else {
       result.completeExceptionally(failure);

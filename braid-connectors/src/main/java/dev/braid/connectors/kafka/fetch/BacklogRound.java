@@ -88,7 +88,9 @@ final class BacklogRound {
       this.broker = broker;
       this.maxRequestBytes =
           broker.limitRequestBytes(
-              Math.min(budget.getMaxRequestBytes(), computeUsefulBytes(broker)));
+              Math.min(
+                  budget.limitRequestBytes(FetchBudget.MAX_REQUEST_BYTES),
+                  computeUsefulBytes(broker)));
       int maxPartitionBytes = Math.min(maxRequestBytes, PartitionFetcher.MAX_FETCH_BYTES);
       this.partitionBytes =
           fetchClass == RequestClass.CATCH_UP_FETCH
@@ -100,13 +102,18 @@ final class BacklogRound {
     /** Prefers a free connection, since a response for one partition needs no copy. */
     void offerFetch(PendingFetch fetch) {
       boolean isNewRequest = requests.size() < broker.countFreeConnections(fetchClass);
+      FetchSize size = fetch.reader().getFetchSize();
+      int maxBytes =
+          isNewRequest && size.isEnlarged()
+              ? broker.limitRequestBytes(budget.limitRequestBytes(size.getMaxBytes()))
+              : partitionBytes;
       BrokerFetch request =
-          isNewRequest ? new BrokerFetch(fetch.position().leader()) : findRequest(fetch.position());
-      if (request == null || !fetch.tryReserve(partitionBytes, onRelease)) {
+          isNewRequest ? new BrokerFetch(fetch.broker()) : findRequest(fetch.position());
+      if (request == null || !fetch.tryReserve(maxBytes, onRelease)) {
         broker.getPendingFetches(fetchClass).add(fetch);
         return;
       }
-      fetch.joinRequest(request, partitionBytes);
+      fetch.joinRequest(request, maxBytes);
       fetch.reader().getShare().recordTurnOfJob();
       if (isNewRequest) {
         requests.add(request);

@@ -21,7 +21,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
- * One fetch request, for any partitions of one leader. The broker fills the response in the order
+ * One fetch request, for any partitions of one broker. The broker fills the response in the order
  * in which they were added. Only the first one with records gets a batch that exceeds the limits.
  */
 final class BrokerFetch {
@@ -30,15 +30,15 @@ final class BrokerFetch {
 
   private static final int TIMEOUT_MILLIS = 5000;
 
-  private final Node leader;
+  private final Node broker;
   private final Map<TopicPartition, FetchPosition> positions = new HashMap<>();
   private final Map<TopicPartition, FetchRequest.PartitionData> ranges = new LinkedHashMap<>();
   private final CompletableFuture<Map<TopicPartition, PartitionData>> results =
       new CompletableFuture<>();
   private long requestedBytes;
 
-  BrokerFetch(Node leader) {
-    this.leader = leader;
+  BrokerFetch(Node broker) {
+    this.broker = broker;
   }
 
   /** A request names a partition once, so only readers at the same position can share it. */
@@ -95,7 +95,7 @@ final class BrokerFetch {
             .isolationLevel(IsolationLevel.READ_COMMITTED);
     CompletableFuture<Map<TopicPartition, PartitionData>> response =
         thread
-            .sendRequest(leader, fetchClass, request, FetchResponse.class, TIMEOUT_MILLIS)
+            .sendRequest(broker, fetchClass, request, FetchResponse.class, TIMEOUT_MILLIS)
             .thenApply(this::indexPartitions);
     Futures.handleOutcome(response, results::complete, results::completeExceptionally);
     return response.thenApply(
@@ -108,7 +108,7 @@ final class BrokerFetch {
       throw new ThrottlingQuotaExceededException(
           response.throttleTimeMs(),
           "Kafka broker %s throttled a fetch for %d ms, because the client exceeds its quota"
-              .formatted(ClientThread.formatAddress(leader), response.throttleTimeMs()));
+              .formatted(ClientThread.formatAddress(broker), response.throttleTimeMs()));
     }
     Map<TopicPartition, PartitionData> partitions = new HashMap<>();
     for (FetchableTopicResponse topic : response.data().responses()) {

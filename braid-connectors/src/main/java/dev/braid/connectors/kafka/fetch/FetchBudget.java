@@ -59,9 +59,9 @@ public final class FetchBudget {
     this.limitBytes = pool.getLimitBytes();
   }
 
-  /** Returns a size at which the requests to one silent broker cannot fill an account. */
-  int getMaxRequestBytes() {
-    return clampBytes(limitBytes / 16, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+  /** Lowers {@code maxBytes}, so that the requests to one silent broker cannot fill an account. */
+  int limitRequestBytes(int maxBytes) {
+    return clampBytes(limitBytes / 16, MIN_REQUEST_BYTES, maxBytes);
   }
 
   /** Adds a reader. {@code onShortage} asks it to discard its responses if it is idle. */

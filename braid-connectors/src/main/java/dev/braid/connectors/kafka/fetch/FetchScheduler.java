@@ -44,7 +44,7 @@ public final class FetchScheduler {
 
   /** For the client thread only. The fetch of a reader that closes may never complete. */
   void enqueueFetch(RequestClass fetchClass, PendingFetch fetch) {
-    String address = ClientThread.formatAddress(fetch.position().leader());
+    String address = ClientThread.formatAddress(fetch.broker());
     Broker broker = brokersByAddress.computeIfAbsent(address, unused -> createBroker());
     broker.fetcher().getPendingFetches(fetchClass).add(fetch);
     scheduleDispatch(0);

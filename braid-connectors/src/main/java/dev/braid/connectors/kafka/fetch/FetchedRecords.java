@@ -119,6 +119,13 @@ public record FetchedRecords(
         toOffset < response.lastStableOffset());
   }
 
+  /** Returns the checksum of the first of {@link #batches}, or else {@link #lastChecksum}. */
+  BatchChecksum readFirstChecksum() {
+    return batches.isEmpty()
+        ? lastChecksum
+        : ReplacementCheck.readChecksum(batches.get(0).header());
+  }
+
   /** Returns the response for a range that retention has deleted. */
   static FetchedRecords ofDeletedRange(long fromOffset, long toOffset) {
     return new FetchedRecords(

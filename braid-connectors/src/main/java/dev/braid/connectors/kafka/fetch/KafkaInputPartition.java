@@ -8,6 +8,7 @@ import dev.braid.connectors.kafka.topic.PartitionCountCheck;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicSettings;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.PartitionOffsets;
@@ -62,6 +63,15 @@ public final class KafkaInputPartition implements InputPartition {
                 () -> resolveOffsets().thenCompose(offsets -> addEpochEnd(offsets, leaderEpoch))),
         loop,
         callback);
+  }
+
+  @Override
+  public void requestBatchStatus(BatchChecksum checksum, Callback<BatchStatus> callback) {
+    PartitionFetcher fetcher =
+        new PartitionFetcher(
+            client, partition, checksum.lastOffset(), PartitionFetcher.MissingOffsets.FAIL);
+    Futures.deliverOutcome(
+        client.thread().submitOperation(() -> fetcher.fetchBatchStatus(checksum)), loop, callback);
   }
 
   @Override

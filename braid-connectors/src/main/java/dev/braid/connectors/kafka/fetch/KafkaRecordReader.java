@@ -41,7 +41,14 @@ final class KafkaRecordReader implements RecordReader {
   private @Nullable PermanentFailureException failure;
   private long nextOffset;
   private int lastLeaderEpoch;
+
+  /** The batch that a new prefetcher verifies. */
   private BatchChecksum lastChecksum = BatchChecksum.NONE;
+
+  // These two describe the response of the last polled batch, and only the polling thread uses
+  // them.
+  private BatchChecksum firstChecksum = BatchChecksum.NONE;
+  private BatchChecksum responseChecksum = BatchChecksum.NONE;
 
   KafkaRecordReader(
       TopicClient client,
@@ -92,12 +99,12 @@ final class KafkaRecordReader implements RecordReader {
 
   @Override
   public BatchChecksum getLastChecksum() {
-    lock.lock();
-    try {
-      return lastChecksum;
-    } finally {
-      lock.unlock();
-    }
+    return responseChecksum;
+  }
+
+  @Override
+  public BatchChecksum getFirstChecksum() {
+    return firstChecksum;
   }
 
   @Override
@@ -139,6 +146,8 @@ final class KafkaRecordReader implements RecordReader {
       // The decoder rejects a longer value by its length alone, so the rest cannot matter (R1).
       cursor.limitValueBytes(RecordLimits.MAX_RECORD_BYTES + 1);
       cursorReservation = response.reservation();
+      firstChecksum = response.records().readFirstChecksum();
+      responseChecksum = response.records().lastChecksum();
     }
     RecordBatch batch = readBatch(cursor);
     if (failure != null && batch.toOffset() == batch.fromOffset()) {
@@ -242,7 +251,7 @@ final class KafkaRecordReader implements RecordReader {
       nextOffset = Math.max(nextOffset, records.diagnoseBatch().fromOffset());
     } else if (records.getRemainingCount() == 0) {
       nextOffset = records.getRecords().toOffset();
-      lastChecksum = records.getRecords().lastChecksum();
+      lastChecksum = lastChecksum.selectLater(responseChecksum);
       closeCursor();
     } else {
       nextOffset = records.getOffset() + 1;

@@ -32,7 +32,7 @@ final class LiveDispatcher {
   private static final int MAX_PARTITION_READ_COUNT = 256;
 
   private static final int MAX_ROUNDS_PER_INTERVAL = 4;
-  private static final int LONG_POLL_MILLIS = 500;
+  static final int LONG_POLL_MILLIS = 500;
 
   private final BrokerFetcher broker;
   private final Runnable onRelease;
@@ -88,7 +88,7 @@ final class LiveDispatcher {
   }
 
   private boolean maybeSendRequest(List<PendingFetch> pending) {
-    BrokerFetch request = new BrokerFetch(pending.get(0).position().leader());
+    BrokerFetch request = new BrokerFetch(pending.get(0).broker());
     long maxBytes = 0;
     for (Iterator<PendingFetch> fetches = pending.iterator(); fetches.hasNext(); ) {
       PendingFetch fetch = fetches.next();
@@ -105,7 +105,10 @@ final class LiveDispatcher {
     }
     boolean isLongPoll = permitsLongPolls && broker.countFreeConnections(LIVE_FETCH) > 1;
     broker.sendRequest(
-        request, LIVE_FETCH, isLongPoll ? LONG_POLL_MILLIS : 0, broker.limitRequestBytes(maxBytes));
+        request,
+        LIVE_FETCH,
+        isLongPoll ? LONG_POLL_MILLIS : 0,
+        broker.limitRequestBytes(Math.min(maxBytes, FetchBudget.MAX_REQUEST_BYTES)));
     return true;
   }
 }

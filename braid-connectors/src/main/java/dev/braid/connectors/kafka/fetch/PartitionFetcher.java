@@ -8,9 +8,12 @@ import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import dev.braid.core.connector.PartitionOffsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
 import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
@@ -67,7 +70,7 @@ public final class PartitionFetcher {
 
   /** Makes the first fetch fail if the partition has another batch in place of {@code checksum}. */
   void expectLastBatch(BatchChecksum checksum) {
-    replacementCheck.setLastBatch(checksum);
+    replacementCheck.recordBatch(checksum);
   }
 
   /** Makes one attempt to fetch the next range, which is empty if no record arrives in time. */
@@ -104,8 +107,22 @@ public final class PartitionFetcher {
                 nextOffset = records.toOffset();
                 lastLeaderEpoch = records.lastLeaderEpoch();
                 if (missingOffsets == MissingOffsets.FAIL) {
-                  replacementCheck.setLastBatch(records.lastChecksum());
+                  replacementCheck.recordBatch(records.lastChecksum());
                 }
+              }
+            });
+  }
+
+  /** Makes one attempt to compare {@code checksum} with the partition's batch at its offset. */
+  CompletableFuture<BatchStatus> fetchBatchStatus(BatchChecksum checksum) {
+    return client
+        .metadata()
+        .resolveLeader(partition, hasFailed)
+        .thenCompose(ignored -> replacementCheck.fetchBatchStatus(checksum, getPosition()))
+        .whenComplete(
+            (status, failure) -> {
+              if (failure != null || status == BatchStatus.MISSING) {
+                client.metadata().invalidateLeaders();
               }
             });
   }
@@ -201,6 +218,10 @@ public final class PartitionFetcher {
         "Kafka truncated %s to offset %d or lower, after it was read up to offset %d"
             .formatted(describePartition(), truncationOffset, nextOffset),
         Diagnosis.ofRange(kind, truncationOffset, truncationOffset));
+  }
+
+  List<Node> listFollowers() {
+    return client.metadata().listFollowers(partition);
   }
 
   String describePartition() {

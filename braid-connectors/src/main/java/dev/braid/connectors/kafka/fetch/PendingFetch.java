@@ -2,14 +2,17 @@ package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.connectors.kafka.client.Futures;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 
 /** A reader's next fetch, while it waits to become part of a {@link BrokerFetch}. */
 record PendingFetch(
     Prefetcher reader,
+    Node broker,
     FetchPosition position,
     long creationNanos,
     FetchBudget.Reservation reservation,
+    Runnable onSend,
     CompletableFuture<PartitionData> response) {
 
   /**
@@ -30,5 +33,6 @@ record PendingFetch(
         request.addPartition(position, maxBytes),
         response::complete,
         response::completeExceptionally);
+    onSend.run();
   }
 }

@@ -8,8 +8,12 @@ import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.core.connector.InputStall;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
 import org.apache.kafka.common.errors.UnknownLeaderEpochException;
@@ -41,7 +45,15 @@ final class Prefetcher {
 
   // The following fields are for the client thread only.
   private RequestClass fetchClass = RequestClass.CATCH_UP_FETCH;
+  private final FetchSize fetchSize = new FetchSize();
+  private final HedgedFetcher replicas;
+  private final ReaderLagLog lagLog;
   private long lastServedNanos = System.nanoTime();
+  private long fetchStartNanos = lastServedNanos;
+  private long lastFetchNanos;
+
+  /** Whether the current fetch has waited longer for the reader than the last one took. */
+  private boolean wasPaused;
 
   // The following fields are guarded by this.
   private final ArrayDeque<Response> responses = new ArrayDeque<>();
@@ -64,10 +76,18 @@ final class Prefetcher {
     this.share = share;
     this.fetcher = fetcher;
     this.onAvailable = onAvailable;
+    this.replicas = new HedgedFetcher(new ScheduledFetches(), share, fetcher::listFollowers);
+    this.lagLog = new ReaderLagLog(fetcher.describePartition());
   }
 
   void startFetching() {
-    thread.execute(this::fetchNextRange);
+    thread.execute(
+        () -> {
+          long nowNanos = System.nanoTime();
+          wasPaused = nowNanos - fetchStartNanos > lastFetchNanos;
+          fetchStartNanos = nowNanos;
+          fetchNextRange();
+        });
   }
 
   /** Returns the next response. A permanent failure is thrown after the responses before it. */
@@ -123,6 +143,10 @@ final class Prefetcher {
     return share;
   }
 
+  FetchSize getFetchSize() {
+    return fetchSize;
+  }
+
   /** Returns when a fetch last brought records, or else when the reader was opened. */
   long getLastServedNanos() {
     return lastServedNanos;
@@ -139,25 +163,32 @@ final class Prefetcher {
     if (isClosed) {
       return CompletableFuture.failedFuture(new CancellationException("The reader is closed"));
     }
-    FetchBudget.Reservation reservation = share.createReservation(fetchClass);
+    AtomicReference<HedgedFetcher.Response> received = new AtomicReference<>();
     return fetcher
-        .fetchRecords(position -> enqueueFetch(position, reservation))
-        .thenApply(records -> new Response(records, reservation))
+        .fetchRecords(
+            position ->
+                replicas
+                    .fetchPartition(fetchClass, position)
+                    .thenApply(
+                        response -> {
+                          received.set(response);
+                          return response.data();
+                        }))
+        .thenApply(records -> recordResponse(records, Objects.requireNonNull(received.get())))
         .whenComplete(
             (response, cause) -> {
               if (cause != null) {
-                reservation.release();
+                Optional.ofNullable(received.get()).ifPresent(failed -> failed.memory().release());
                 recordStall(Futures.unwrapFailure(cause));
               }
             });
   }
 
-  private CompletableFuture<PartitionData> enqueueFetch(
-      FetchPosition position, FetchBudget.Reservation reservation) {
-    PendingFetch fetch =
-        new PendingFetch(this, position, System.nanoTime(), reservation, new CompletableFuture<>());
-    scheduler.enqueueFetch(fetchClass, fetch);
-    return fetch.response();
+  private Response recordResponse(FetchedRecords records, HedgedFetcher.Response response) {
+    long stableOffset = response.data().lastStableOffset();
+    fetchSize.recordResponse(records, stableOffset, wasPaused);
+    lagLog.recordResponse(response.broker(), records, stableOffset, fetchStartNanos);
+    return new Response(records, response.memory());
   }
 
   private synchronized void handleResponse(Response response) {
@@ -174,13 +205,16 @@ final class Prefetcher {
     }
     fetchClass = selectNextClass(records);
     isPaused = isFull();
+    lastFetchNanos = System.nanoTime() - fetchStartNanos;
+    fetchStartNanos += lastFetchNanos;
+    wasPaused = false;
     if (!isPaused) {
       fetchNextRange();
     }
   }
 
   private RequestClass selectNextClass(FetchedRecords records) {
-    if (!records.hasBacklog()) {
+    if (!records.hasBacklog() && !fetchSize.isEnlarged()) {
       return RequestClass.LIVE_FETCH;
     }
     return fetchClass == RequestClass.LIVE_FETCH
@@ -228,6 +262,38 @@ final class Prefetcher {
       isReaderWaiting = false;
       notificationNanos = System.nanoTime();
       onAvailable.run();
+    }
+  }
+
+  private final class ScheduledFetches implements HedgedFetcher.Environment {
+    @Override
+    public long getNanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void scheduleAction(long delayNanos, Runnable action) {
+      thread.scheduleAction(delayNanos, action);
+    }
+
+    @Override
+    public CompletableFuture<PartitionData> enqueueFetch(
+        RequestClass requestClass,
+        Node broker,
+        FetchPosition position,
+        FetchBudget.Reservation memory,
+        Runnable onSend) {
+      PendingFetch fetch =
+          new PendingFetch(
+              Prefetcher.this,
+              broker,
+              position,
+              getNanos(),
+              memory,
+              onSend,
+              new CompletableFuture<>());
+      scheduler.enqueueFetch(requestClass, fetch);
+      return fetch.response();
     }
   }
 }

@@ -77,7 +77,7 @@ final class QuotaPacer {
     return FetchBudget.clampBytes(
         Math.min(maxBytes, (long) (computePace() / REQUESTS_PER_SECOND)),
         FetchBudget.MIN_REQUEST_BYTES,
-        FetchBudget.MAX_REQUEST_BYTES);
+        Integer.MAX_VALUE);
   }
 
   /** Returns the permitted rate in bytes per second. */

@@ -30,6 +30,10 @@ public final class RecordCursor implements AutoCloseable {
       (int) Math.min(256 << 20, Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 16));
 
   private static final int EXPECTED_COMPRESSION_RATIO = 4;
+
+  /** A zstd batch is decompressed in one call if the window has room for this ratio. */
+  private static final int HIGH_COMPRESSION_RATIO = 8;
+
   private static final int MAX_LENGTH_FIELD_BYTES = 5;
 
   /** The fields of a record up to its key's length. */
@@ -37,7 +41,10 @@ public final class RecordCursor implements AutoCloseable {
 
   private static final int NO_LIMIT = -1;
 
-  /** A compressed batch is read in windows of up to this size, or of one larger record. */
+  /**
+   * Compressed batches are read into windows of up to this size, or of one larger record. Small
+   * batches share one, so that the decoder finds many records in each array.
+   */
   private static final int MAX_WINDOW_BYTES = 256 << 10;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -53,6 +60,13 @@ public final class RecordCursor implements AutoCloseable {
   private byte[] array = new byte[0];
   private int position;
   private int batchEnd;
+
+  /** Whether {@link #array} is a window, whose bytes from {@link #batchEnd} on are unused. */
+  private boolean isWindow;
+
+  /** The size of the compressed batches that have not been opened. */
+  private long unopenedCompressedBytes;
+
   private long windowBytes;
   private int maxWindowBytes = MAX_WINDOW_BYTES;
   private int maxValueBytes = NO_LIMIT;
@@ -81,6 +95,7 @@ public final class RecordCursor implements AutoCloseable {
     this.decompressionBuffers = decompressionBuffers;
     for (FetchedRecords.Batch batch : records.batches()) {
       remainingCount += batch.header().countOrNull();
+      unopenedCompressedBytes += batch.header().isCompressed() ? batch.header().sizeInBytes() : 0;
     }
   }
 
@@ -185,7 +200,7 @@ public final class RecordCursor implements AutoCloseable {
     return timestamp;
   }
 
-  /** Returns the array that holds the record. It is never modified or reused. */
+  /** Returns the array that holds the record. The bytes of its records are never modified. */
   byte[] getArray() {
     return array;
   }
@@ -351,16 +366,36 @@ public final class RecordCursor implements AutoCloseable {
       array = batch.array();
       position = batch.recordsStart();
       batchEnd = position + recordBytes;
+      isWindow = false;
       prefetchBatch();
-    } else if (batchRemainingCount > 0) {
+      return;
+    }
+    position = batchEnd;
+    windowBytes = unopenedCompressedBytes * EXPECTED_COMPRESSION_RATIO;
+    unopenedCompressedBytes -= header.sizeInBytes();
+    if (batchRemainingCount > 0 && !tryDecompressZstdBatch(batch, recordBytes)) {
       input =
           Lz4FrameStream.hasLargeBlocks(batch)
               ? new Lz4FrameStream(batch)
               : header.recordInputStream(decompressionBuffers);
-      position = 0;
-      batchEnd = 0;
-      windowBytes = (long) recordBytes * EXPECTED_COMPRESSION_RATIO + MAX_LENGTH_FIELD_BYTES;
     }
+  }
+
+  /** Returns false if the batch needs a stream, which also describes a malformed one. */
+  private boolean tryDecompressZstdBatch(FetchedRecords.Batch batch, int recordBytes) {
+    long expectedBytes = (long) recordBytes * HIGH_COMPRESSION_RATIO;
+    if (batch.header().compressionType() != CompressionType.ZSTD
+        || expectedBytes > maxWindowBytes) {
+      return false;
+    }
+    reserveWindow((int) expectedBytes);
+    int size =
+        ZstdFrames.tryDecompress(batch.array(), batch.recordsStart(), recordBytes, array, batchEnd);
+    if (size == ZstdFrames.FAILED || (maxValueBytes != NO_LIMIT && size > maxValueBytes)) {
+      return false;
+    }
+    batchEnd += size;
+    return true;
   }
 
   /** Each record's start depends on the one before, so their cache misses could not overlap. */
@@ -413,20 +448,30 @@ public final class RecordCursor implements AutoCloseable {
 
   /** Makes {@code byteCount} bytes from the position available, or all that the batch has left. */
   private void fillWindow(int byteCount) throws IOException {
-    int keptBytes = batchEnd - position;
-    if (keptBytes >= byteCount || input == null) {
+    if (batchEnd - position >= byteCount || input == null) {
       return;
     }
+    reserveWindow(byteCount);
+    batchEnd += input.readNBytes(array, batchEnd, array.length - batchEnd);
+    if (batchEnd < array.length) {
+      close();
+    }
+  }
+
+  /** Makes {@link #array} a window with room for {@code byteCount} bytes from the position. */
+  private void reserveWindow(int byteCount) {
+    if (isWindow && array.length - position >= byteCount) {
+      return;
+    }
+    int keptBytes = batchEnd - position;
     windowBytes = Math.min(windowBytes, maxWindowBytes);
     byte[] window = new byte[(int) Math.max(byteCount, windowBytes)];
     windowBytes *= 2;
     System.arraycopy(array, position, window, 0, keptBytes);
     array = window;
     position = 0;
-    batchEnd = keptBytes + input.readNBytes(window, keptBytes, window.length - keptBytes);
-    if (batchEnd < window.length) {
-      close();
-    }
+    batchEnd = keptBytes;
+    isWindow = true;
   }
 
   private InvalidRecordException createMalformedFailure() {

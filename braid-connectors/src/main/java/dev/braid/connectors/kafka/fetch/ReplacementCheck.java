@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.connector.BatchStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.OffsetNotAvailableException;
@@ -18,6 +18,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a reader's last batch again whenever Kafka may have been restored from an older copy: at
@@ -46,8 +47,9 @@ final class ReplacementCheck {
         batch.lastOffset(), batch.partitionLeaderEpoch(), (int) batch.checksum());
   }
 
-  void setLastBatch(BatchChecksum checksum) {
-    lastBatch = checksum;
+  /** A backfill starts with a batch beyond its position, which stays until it has passed it. */
+  void recordBatch(BatchChecksum checksum) {
+    lastBatch = lastBatch.selectLater(checksum);
   }
 
   void recordFailure() {
@@ -67,8 +69,42 @@ final class ReplacementCheck {
         () -> uncheckedPauseEndNanos = System.nanoTime() + MAX_UNCHECKED_PAUSE_NANOS);
   }
 
-  /** A throttle repeats only this request, because repeating the caller's would cause the next. */
+  /** {@code position} names the leader. */
+  CompletableFuture<BatchStatus> fetchBatchStatus(BatchChecksum checksum, FetchPosition position) {
+    BatchStatus statusBeyondEnd =
+        position.leaderEpoch() > checksum.leaderEpoch()
+            ? BatchStatus.INCOMPARABLE
+            : BatchStatus.MISSING;
+    return fetchBatch(checksum, position)
+        .thenCompose(
+            data -> {
+              if (isOutOfRange(data)) {
+                return client
+                    .offsets()
+                    .requestOffsets(partition)
+                    .thenApply(
+                        offsets ->
+                            checksum.lastOffset() < offsets.startOffset()
+                                ? BatchStatus.DELETED
+                                : statusBeyondEnd);
+              }
+              RecordBatch batch = findFirstBatch(data);
+              return completedFuture(
+                  batch == null ? statusBeyondEnd : classifyBatch(batch, checksum));
+            });
+  }
+
   private CompletableFuture<Void> fetchLastBatch(FetchPosition position) {
+    // Beyond the reader's position, an ordinary truncation does not affect the fetched records.
+    return lastBatch.lastOffset() < position.offset()
+        ? fetchBatch(lastBatch, position)
+            .thenAccept(data -> comparePassedBatch(data, position.lastLeaderEpoch()))
+        : fetchBatchStatus(lastBatch, position).thenAccept(this::checkLaterBatch);
+  }
+
+  /** A throttle repeats only this request, because repeating the caller's would cause the next. */
+  private CompletableFuture<PartitionData> fetchBatch(
+      BatchChecksum checksum, FetchPosition position) {
     BrokerFetch request = new BrokerFetch(position.leader());
     CompletableFuture<PartitionData> response =
         request.addPartition(
@@ -76,53 +112,78 @@ final class ReplacementCheck {
                 position.leader(),
                 position.topicId(),
                 partition,
-                lastBatch.lastOffset(),
+                checksum.lastOffset(),
                 position.leaderEpoch(),
                 RecordBatch.NO_PARTITION_LEADER_EPOCH),
             MAX_RESPONSE_BYTES);
     Futures.ignoreOutcome(
         request.sendRequest(
             client.thread(), RequestClass.SCAN_FETCH, /* maxWaitMillis= */ 0, MAX_RESPONSE_BYTES));
-    return response
-        .thenAccept(data -> compareBatch(data, position.lastLeaderEpoch()))
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrapFailure(failure) instanceof ThrottlingQuotaExceededException throttle
-                    ? client
-                        .thread()
-                        .startDelay(MILLISECONDS.toNanos(throttle.throttleTimeMs()))
-                        .thenCompose(ignored -> fetchLastBatch(position))
-                    : CompletableFuture.failedFuture(failure));
+    return response.exceptionallyCompose(
+        failure ->
+            Futures.unwrapFailure(failure) instanceof ThrottlingQuotaExceededException throttle
+                ? client
+                    .thread()
+                    .startDelay(MILLISECONDS.toNanos(throttle.throttleTimeMs()))
+                    .thenCompose(ignored -> fetchBatch(checksum, position))
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** A batch that is deleted, compacted or corrupt is no evidence. */
-  private void compareBatch(PartitionData data, int lastLeaderEpoch) {
-    if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
+  private void comparePassedBatch(PartitionData data, int lastLeaderEpoch) {
+    if (isOutOfRange(data)) {
       return;
     }
-    Futures.checkErrorCode(data.errorCode(), client.getTopic());
-    RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
-    String partitionName = client.getTopic().describePartition(partition);
+    RecordBatch batch = findFirstBatch(data);
     // A later leader epoch shows a truncation since the caller's fetch, whose retry diagnoses it.
     if (batch == null
         || (lastLeaderEpoch >= 0
             && batch.partitionLeaderEpoch() > lastLeaderEpoch
-            && isComplete(batch))) {
-      throw new OffsetNotAvailableException(
-          "The leader of " + partitionName + " did not have offset " + lastBatch.lastOffset());
+            && isComplete(batch, lastBatch))) {
+      throw createRetriableFailure();
     }
-    if (isComplete(batch) && !readChecksum(batch).equals(lastBatch)) {
-      throw new PermanentFailureException(
-          ("%s has other records at offset %d than the job has read there, as after a restore of"
-                  + " Kafka from an older copy")
-              .formatted(partitionName, lastBatch.lastOffset()),
-          lastBatch.diagnoseMismatch());
+    if (isComplete(batch, lastBatch) && !readChecksum(batch).equals(lastBatch)) {
+      throw lastBatch.createMismatchFailure(describePartition());
     }
   }
 
-  private boolean isComplete(RecordBatch batch) {
+  private void checkLaterBatch(BatchStatus status) {
+    if (status == BatchStatus.REPLACED) {
+      throw lastBatch.createMismatchFailure(describePartition());
+    }
+    if (status == BatchStatus.MISSING) {
+      throw createRetriableFailure();
+    }
+  }
+
+  private OffsetNotAvailableException createRetriableFailure() {
+    return new OffsetNotAvailableException(
+        "The leader of " + describePartition() + " did not have offset " + lastBatch.lastOffset());
+  }
+
+  private @Nullable RecordBatch findFirstBatch(PartitionData data) {
+    Futures.checkErrorCode(data.errorCode(), client.getTopic());
+    return ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
+  }
+
+  private String describePartition() {
+    return client.getTopic().describePartition(partition);
+  }
+
+  private static boolean isOutOfRange(PartitionData data) {
+    return data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code();
+  }
+
+  private static BatchStatus classifyBatch(RecordBatch batch, BatchChecksum checksum) {
+    if (!isComplete(batch, checksum) || batch.partitionLeaderEpoch() != checksum.leaderEpoch()) {
+      return BatchStatus.INCOMPARABLE;
+    }
+    return readChecksum(batch).equals(checksum) ? BatchStatus.PRESENT : BatchStatus.REPLACED;
+  }
+
+  private static boolean isComplete(RecordBatch batch, BatchChecksum checksum) {
     Integer recordCount = batch.countOrNull();
-    return batch.baseOffset() <= lastBatch.lastOffset()
+    return batch.baseOffset() <= checksum.lastOffset()
         && recordCount != null
         && recordCount == batch.nextOffset() - batch.baseOffset()
         && batch.isValid();

@@ -7,11 +7,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Queue;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -19,10 +17,11 @@ import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one partition's share of a transaction as Kafka record batches of a bounded size. Kafka's
+ * Encodes one partition's share of a transaction as a Kafka record batch of a bounded size. Kafka's
  * own builder writes a record byte by byte through a stream, at five times the cost. Every number
  * in a record is a zigzag varint:
  *
@@ -54,12 +53,11 @@ final class BatchEncoder {
   /** Those fields and the four varints at their longest. */
   private static final int MAX_RECORD_OVERHEAD_BYTES = ZERO_FIELD_BYTES + 4 * 5;
 
-  private final ProducerSequences sequences;
+  private final ProducerIdAndEpoch producer;
   private final long timestampMillis;
   private final int maxBatchBytes;
   private final int topicBatchBytes;
   private final byte[] lastHeaders;
-  private final Queue<MemoryRecords> batches = new ArrayDeque<>();
   private final @Nullable Lz4FrameWriter compressor;
 
   /** With a compressor, the records that are not in {@link #batch} yet. */
@@ -68,40 +66,41 @@ final class BatchEncoder {
   /** The size of each record's key and value. */
   private final IntArrayList recordLengths = new IntArrayList();
 
-  private long expectedRemainingBytes;
+  private final ByteWriter batch;
   private int decompressedBytes;
-  private ByteWriter batch = new ByteWriter(0);
   private int batchRecordCount;
-  private int encodedRecordCount;
-  private int baseSequence;
+  private boolean isFull;
 
   private BatchEncoder(
-      ProducerSequences sequences,
-      int partition,
+      ProducerIdAndEpoch producer,
       long timestampMillis,
       int topicBatchBytes,
       long expectedBytes,
       byte[] headers,
       @Nullable Lz4FrameWriter compressor) {
     this.compressor = compressor;
-    this.sequences = sequences;
-    this.baseSequence = sequences.firstSequences().getOrDefault(partition, 0);
+    this.producer = producer;
     this.timestampMillis = timestampMillis;
     this.maxBatchBytes = Math.min(topicBatchBytes, MAX_BATCH_BYTES);
     this.topicBatchBytes = topicBatchBytes;
     this.lastHeaders = headers;
-    this.expectedRemainingBytes = expectedBytes;
+    batch = new ByteWriter((int) Math.min(maxBatchBytes, EMPTY_HEADER.length + expectedBytes));
+    batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
+    if (compressor != null) {
+      Lz4FrameWriter.writeHeader(batch);
+    }
   }
 
   /**
-   * Returns the batches of each partition that has a record, in the order of their sequence.
+   * Returns one batch with the first records of each partition that has any. A leader has only a
+   * transaction's first batch verified by the coordinator, so a second could pass a lost fence.
    *
    * @param limitBytes the size of the keys and values after which no further record is encoded
    */
-  static Map<Integer, Queue<MemoryRecords>> encodeTransaction(
+  static Map<Integer, MemoryRecords> encodeTransaction(
       UncommittedRecords records,
       int limitBytes,
-      ProducerSequences sequences,
+      ProducerIdAndEpoch producer,
       long timestampMillis,
       int partitionCount,
       BatchSizeLimit sizeLimit) {
@@ -116,8 +115,7 @@ final class BatchEncoder {
     IntFunction<BatchEncoder> createEncoder =
         partition ->
             new BatchEncoder(
-                sequences,
-                partition,
+                producer,
                 timestampMillis,
                 topicBatchBytes,
                 totalBytes / partitionCount,
@@ -136,14 +134,9 @@ final class BatchEncoder {
             encoders
                 .get(partition)
                 .appendRecord(bytes, keyOffset, keyLength, valueOffset, valueLength));
-    Map<Integer, Queue<MemoryRecords>> batchesByPartition = new HashMap<>();
+    Map<Integer, MemoryRecords> batchesByPartition = new HashMap<>();
     encoders.forEach(
-        (partition, encoder) -> {
-          if (encoder.batchRecordCount > 0) {
-            encoder.finishBatch();
-          }
-          batchesByPartition.put(partition, encoder.batches);
-        });
+        (partition, encoder) -> batchesByPartition.put(partition, encoder.finishBatch()));
     return batchesByPartition;
   }
 
@@ -186,6 +179,9 @@ final class BatchEncoder {
 
   private void appendRecord(
       byte[] bytes, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+    if (isFull) {
+      return;
+    }
     boolean canHaveHeaders =
         EMPTY_HEADER.length + computeMaxRecordBytes(keyLength + valueLength, lastHeaders)
             <= topicBatchBytes;
@@ -194,24 +190,13 @@ final class BatchEncoder {
     if (compressor != null && block.size() + maxRecordBytes > Lz4FrameWriter.MAX_BLOCK_BYTES) {
       compressor.writeBlocks(block, batch);
     }
-    if (batchRecordCount > 0 && !hasRoom(maxRecordBytes)) {
-      finishBatch();
-    }
-    if (batchRecordCount == 0) {
-      long capacityBytes = EMPTY_HEADER.length + Math.max(0, expectedRemainingBytes);
-      batch = new ByteWriter((int) Math.min(maxBatchBytes, capacityBytes));
-      batch.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
-      if (compressor != null) {
-        Lz4FrameWriter.writeHeader(batch);
-      }
-    }
-    encodedRecordCount++;
-    boolean isLast =
-        encodedRecordCount == recordLengths.size()
+    isFull =
+        batchRecordCount + 1 == recordLengths.size()
             || !hasRoom(
                 computeMaxRecordBytes(keyLength + valueLength, NO_HEADERS)
-                    + computeMaxRecordBytes(recordLengths.getInt(encodedRecordCount), lastHeaders));
-    byte[] headers = isLast ? possibleHeaders : NO_HEADERS;
+                    + computeMaxRecordBytes(
+                        recordLengths.getInt(batchRecordCount + 1), lastHeaders));
+    byte[] headers = isFull ? possibleHeaders : NO_HEADERS;
     decompressedBytes += computeMaxRecordBytes(keyLength + valueLength, headers);
     ByteWriter output = compressor == null ? batch : block;
     output.writeSignedVarLong(
@@ -226,9 +211,6 @@ final class BatchEncoder {
     output.writeSignedVarLong(valueLength == 0 ? -1 : valueLength);
     output.writeBytes(bytes, valueOffset, valueLength);
     output.writeBytes(headers, 0, headers.length);
-    if (isLast && lastHeaders.length > NO_HEADERS.length && canHaveHeaders) {
-      finishBatch();
-    }
   }
 
   /** Assumes that the records which are not compressed yet will not shrink. */
@@ -239,7 +221,7 @@ final class BatchEncoder {
             && decompressedBytes + recordBytes <= MAX_DECOMPRESSED_BYTES;
   }
 
-  private void finishBatch() {
+  private MemoryRecords finishBatch() {
     if (compressor != null) {
       compressor.writeBlocks(block, batch);
       Lz4FrameWriter.writeEndMark(batch);
@@ -255,18 +237,14 @@ final class BatchEncoder {
         TimestampType.CREATE_TIME,
         /* baseTimestamp= */ timestampMillis,
         /* maxTimestamp= */ timestampMillis,
-        sequences.producer().producerId,
-        sequences.producer().epoch,
-        baseSequence,
-        sequences.isTransactional(),
+        producer.producerId,
+        producer.epoch,
+        /* baseSequence= */ 0,
+        /* isTransactional= */ true,
         /* isControlBatch= */ false,
         /* isDeleteHorizonSet= */ false,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         batchRecordCount);
-    batches.add(MemoryRecords.readableRecords(buffer.rewind()));
-    expectedRemainingBytes -= batch.size();
-    baseSequence = DefaultRecordBatch.incrementSequence(baseSequence, batchRecordCount);
-    batchRecordCount = 0;
-    decompressedBytes = 0;
+    return MemoryRecords.readableRecords(buffer.rewind());
   }
 }

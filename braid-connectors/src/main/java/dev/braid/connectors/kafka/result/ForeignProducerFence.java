@@ -13,14 +13,15 @@ import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.DescribeClusterResponse;
 
 /**
- * Fences appending writers that have another producer id, as a predecessor does once Kafka has lost
- * the task's transactional id. No coordinator can reach those, so this writes their markers itself.
+ * Fences writers of release 0.5.0 that have another producer id, as a predecessor does once Kafka
+ * has lost the task's transactional id. Those append without transactions, so no coordinator fences
+ * them, and this writes their markers itself.
  */
 record ForeignProducerFence(TopicClient client, List<Integer> partitions) {
   /** No writer appends with this epoch, so a producer that has it needs no further marker. */
-  private static final int FENCE_EPOCH = AppendWindow.MAX_EPOCH + 1;
+  private static final int FENCE_EPOCH = 30_001;
 
-  /** Yields whether Kafka permits such markers. Otherwise no writer may append. */
+  /** Yields whether Kafka permits such markers. Otherwise no such writer appends. */
   CompletableFuture<Boolean> checkPermission() {
     DescribeClusterRequest.Builder request =
         new DescribeClusterRequest.Builder(

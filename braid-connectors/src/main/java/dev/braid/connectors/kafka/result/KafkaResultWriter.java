@@ -24,6 +24,7 @@ import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.ResultTopic;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,8 +43,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A producer for {@code transaction.version=2} that has one transaction at a time, and gives up its
- * identity after any failure. Within its {@link AppendWindow} it writes without transactions. Its
- * state belongs to the client thread.
+ * identity after any failure. A transaction has one record batch in each partition. Its state
+ * belongs to the client thread.
  */
 public final class KafkaResultWriter implements ResultWriter {
   /** The limit for each step of a request. It outlasts Kafka's default leader failover. */
@@ -53,6 +54,12 @@ public final class KafkaResultWriter implements ResultWriter {
 
   /** Without it, a write that Kafka always refuses would fill the topic with markers. */
   private static final Duration REPEATED_FAILURE_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * From this size on, some brokers of a topic are nearly always slow. So its writers take two
+   * replication rounds in place of five for a write, at the price of a slower fence.
+   */
+  private static final int MIN_LARGE_TOPIC_PARTITION_COUNT = 32;
 
   private final TopicClient client;
   private final ResultExecutors executors;
@@ -65,7 +72,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final OtherWriterDetector otherWriters;
   private final WriterHealth health;
   private final WriterClaim claim;
-  private final AppendWindow appendWindow;
+  private final TransactionOpener opener;
   private final ForeignProducerFence foreignFence;
   private final int topicPartitionCount;
   private final int[] partitions;
@@ -73,7 +80,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private TransactionCoordinator coordinator;
   private boolean hasStartedInitialization;
   private boolean hasLastCommitFailed;
-  private boolean canFenceForeignProducers;
+  private boolean hasCommittedRows;
   private CompletableFuture<?> retryDelay = completedFuture(null);
 
   /** Null until initialized, while a request is in progress, and after one has failed. */
@@ -99,7 +106,7 @@ public final class KafkaResultWriter implements ResultWriter {
     this.otherWriters = new OtherWriterDetector(client);
     this.health = new WriterHealth(client.getTopic().name());
     this.claim = claim;
-    this.appendWindow = new AppendWindow(topic);
+    this.opener = new TransactionOpener(client.thread());
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
@@ -122,7 +129,7 @@ public final class KafkaResultWriter implements ResultWriter {
 
   /**
    * Fences the task's producers in every cluster, without a claim, also if the topic was replaced.
-   * It writes no rows, and markers only if a producer may append without a transaction.
+   * It writes no rows, and markers only where release 0.5.0 appends without transactions.
    */
   public CompletableFuture<?> fenceProducers() {
     return client
@@ -133,7 +140,7 @@ public final class KafkaResultWriter implements ResultWriter {
                     .thenCompose(ignored -> initializer.initializeProducer())
                     .thenCompose(
                         initialized ->
-                            appendWindow.isEnabled()
+                            isLargeTopic()
                                 ? writeFenceMarkers(initialized).thenAccept(ignored -> {})
                                 : CompletableFuture.allOf())
                     .exceptionallyCompose(
@@ -199,6 +206,11 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   @Override
+  public long estimateWriteDelayNanos() {
+    return opener.estimateDelayNanos();
+  }
+
+  @Override
   public Optional<DeliveryProblem> findProblem() {
     return health.findProblem(System.nanoTime());
   }
@@ -207,6 +219,7 @@ public final class KafkaResultWriter implements ResultWriter {
   @Override
   public void close() {
     isClosed = true;
+    client.thread().execute(opener::endTransaction);
   }
 
   private void startWrite(Supplier<CompletableFuture<long[]>> request, Callback<long[]> callback) {
@@ -225,13 +238,19 @@ public final class KafkaResultWriter implements ResultWriter {
     Futures.deliverOutcome(client.thread().submitOperation(request), loop, callback);
   }
 
+  private boolean isLargeTopic() {
+    return topicPartitionCount >= MIN_LARGE_TOPIC_PARTITION_COUNT;
+  }
+
   /**
    * The end offsets are read after the fence, and are replaced by those of the empty transaction's
    * markers, because its commit can expose records.
    */
   private CompletableFuture<long[]> fenceEarlierWriters() {
     producer = null;
-    appendWindow.close();
+    opener.discardTransaction();
+    hasCommittedRows = false;
+    executors.encoder().execute(Lz4FrameWriter::loadCompressor);
     return retryDelay
         .thenCompose(ignored -> checkTopic())
         .thenCompose(ignored -> repeatWhileOpen(claim::checkHeld))
@@ -245,14 +264,14 @@ public final class KafkaResultWriter implements ResultWriter {
               checkPartitionCount();
               health.recordInitialization(System.nanoTime());
               Arrays.fill(endOffsets, 0);
-              recordEndOffsets(commit);
+              recordEndOffsets(commit.endOffsets());
               return completeRequest(commit.nextProducer());
             });
   }
 
   /** A foreign producer can append until its marker, so the end offsets are from a later one. */
   private CompletableFuture<Commit> writeFenceMarkers(ProducerInitializer.Producer initialized) {
-    if (!appendWindow.isEnabled()) {
+    if (!isLargeTopic()) {
       return commitEmptyTransaction(initialized);
     }
     CompletableFuture<Boolean> permission = repeatWhileOpen(foreignFence::checkPermission);
@@ -260,10 +279,8 @@ public final class KafkaResultWriter implements ResultWriter {
         .thenCompose(
             commit ->
                 permission.thenCompose(
-                    isPermitted -> {
-                      canFenceForeignProducers = isPermitted;
-                      return isPermitted ? fenceForeignProducers(commit) : completedFuture(commit);
-                    }));
+                    isPermitted ->
+                        isPermitted ? fenceForeignProducers(commit) : completedFuture(commit)));
   }
 
   private CompletableFuture<Commit> fenceForeignProducers(Commit commit) {
@@ -338,15 +355,15 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   /**
-   * Leaves out the empty partitions. They get no marker, so that a topic without rows still counts
-   * as unused.
+   * Returns the partitions that get a marker. In a large topic the empty ones do too, so that the
+   * first rows do not wait for the connections and the code that a commit needs in the brokers.
    */
   private CompletableFuture<Map<Integer, Long>> requestEndOffsets() {
     return requestOffsets()
         .thenApply(
             offsets ->
                 IntStream.range(0, partitions.length)
-                    .filter(index -> offsets.get(index).endOffset() > 0)
+                    .filter(index -> isLargeTopic() || offsets.get(index).endOffset() > 0)
                     .boxed()
                     .collect(
                         toMap(
@@ -378,11 +395,17 @@ public final class KafkaResultWriter implements ResultWriter {
     }
     long startNanos = System.nanoTime();
     Futures.handleOutcome(
-        Futures.startOperation(() -> writeRecords(records, identity)),
+        Futures.startOperation(() -> opener.takeStart(createProtocol(), identity))
+            .thenCompose(start -> writeTransaction(records, start)),
         commit -> {
           hasLastCommitFailed = false;
+          hasCommittedRows = true;
           otherWriters.recordCommit();
-          recordEndOffsets(commit);
+          recordEndOffsets(commit.endOffsets());
+          // A throttled upload must begin its transaction, whose timeout would otherwise run.
+          if (isLargeTopic() && !limit.isActive() && !isClosed) {
+            opener.maybeOpenTransaction(createProtocol(), commit);
+          }
           writeRemainingRecords(records, commit.nextProducer(), result);
         },
         failure -> {
@@ -401,94 +424,53 @@ public final class KafkaResultWriter implements ResultWriter {
         });
   }
 
-  private CompletableFuture<Commit> writeRecords(
-      UncommittedRecords records, ProducerIdAndEpoch identity) {
-    AppendRoute route = appendWindow.findRoute(endOffsets, System.nanoTime());
-    return route != null && route.isUsable(client) && !permitsUncleanElection()
-        ? appendRecords(records, identity, route)
-        : prepareTransaction(identity).thenCompose(current -> writeTransaction(records, current));
-  }
-
-  /**
-   * A broker that keeps running can then lose a successor's marker, and become the leader again.
-   */
-  private boolean permitsUncleanElection() {
-    return requireNonNull(batchSizeLimit).settings().permitsUncleanElection();
-  }
-
-  /** Returns the identity for a transaction with rows. */
-  private CompletableFuture<ProducerIdAndEpoch> prepareTransaction(ProducerIdAndEpoch identity) {
-    TransactionProtocol protocol = createProtocol();
-    return (appendWindow.close() ? protocol.raiseEpoch(identity) : completedFuture(identity))
-        .thenCompose(protocol::skipReservedEpochs);
-  }
-
-  private CompletableFuture<Commit> appendRecords(
-      UncommittedRecords records, ProducerIdAndEpoch identity, AppendRoute route) {
-    long startNanos = System.nanoTime();
-    return uploadRecords(records, appendWindow.getSequences(identity), route, clock.getMillis())
-        .thenApply(
-            upload -> {
-              checkNoOtherRecords(upload, previousEndOffset -> true);
-              records.removeRecords(upload.getRecordCounts());
-              appendWindow.recordAppend(upload.getRecordCounts(), startNanos);
-              return new Commit(identity, upload.getEndOffsets());
-            });
-  }
-
   private CompletableFuture<Commit> writeTransaction(
-      UncommittedRecords records, ProducerIdAndEpoch identity) {
-    long timestampMillis = clock.getMillis();
-    return uploadRecords(
-            records, ProducerSequences.ofTransaction(identity), /* route= */ null, timestampMillis)
-        .thenCompose(
-            upload ->
-                upload
-                    .checkTopicId(
-                        partition -> endOffsets[Arrays.binarySearch(partitions, partition)])
-                    .thenCompose(ignored -> createProtocol().checkTimestamp(timestampMillis))
-                    .thenApply(ignored -> upload))
+      UncommittedRecords records, TransactionOpener.Start start) {
+    recordEndOffsets(start.endOffsets());
+    return uploadRecords(records, start.producer())
         .thenCompose(
             upload -> {
-              // A partition that was empty at the initialization has no marker of this writer, so
-              // its leader may since have accepted a predecessor's delayed request. A foreign
-              // producer may have appended before a marker that this writer did not wait for.
-              checkNoOtherRecords(upload, offset -> offset == 0 || appendWindow.isEnabled());
-              records.removeRecords(upload.getRecordCounts());
-              AppendRoute route = AppendRoute.captureRoute(client, partitions);
+              Map<Integer, Long> offsets =
+                  new HashMap<>(start.isOpen() ? start.endOffsets() : Map.of());
+              offsets.putAll(upload.getEndOffsets());
               return createProtocol()
-                  .commitTransaction(identity, upload.getEndOffsets())
-                  .thenApply(
-                      commit -> {
-                        // A successor writes its markers with the first id that is usable.
-                        if (canFenceForeignProducers
-                            && upload.hasUsedTopicId()
-                            && coordinator.equals(initializer.getFirstCoordinator())) {
-                          appendWindow.open(commit.nextProducer(), route);
-                        }
-                        return commit;
-                      });
+                  .commitTransaction(start.producer(), offsets, upload.getUnreplicatedEpochs());
             });
   }
 
+  /** Appends the first of {@code records}, and removes them if they may be committed. */
   private CompletableFuture<TransactionUpload> uploadRecords(
-      UncommittedRecords records,
-      ProducerSequences sequences,
-      @Nullable AppendRoute route,
-      long timestampMillis) {
+      UncommittedRecords records, ProducerIdAndEpoch identity) {
     int limitBytes = limit.getLimitBytes();
+    long timestampMillis = clock.getMillis();
     String transactionalId = coordinator.getTransactionalId();
     return checkTopic()
         .thenApplyAsync(
             batchLimit ->
                 BatchEncoder.encodeTransaction(
-                    records, limitBytes, sequences, timestampMillis, partitions.length, batchLimit),
+                    records, limitBytes, identity, timestampMillis, partitions.length, batchLimit),
             executors.encoder())
         .thenComposeAsync(
             batches ->
                 uploadBatches(
-                    records, new TransactionUpload(client, transactionalId, route, batches)),
-            client.thread());
+                    records,
+                    new TransactionUpload(client, transactionalId, !isLargeTopic(), batches)),
+            client.thread())
+        .thenCompose(
+            upload ->
+                upload
+                    // A recreated topic can have as many markers as this one.
+                    .checkTopicId(partition -> hasCommittedRows ? getEndOffset(partition) : 0)
+                    .thenCompose(ignored -> createProtocol().checkTimestamp(timestampMillis))
+                    .thenApply(
+                        ignored -> {
+                          // A partition that was empty at the initialization has no marker of this
+                          // writer, so its leader may since have accepted a predecessor's delayed
+                          // request. In a large topic, so it may from release 0.5.0.
+                          checkNoOtherRecords(upload, offset -> offset == 0 || isLargeTopic());
+                          records.removeRecords(upload.getRecordCounts());
+                          return upload;
+                        }));
   }
 
   private CompletableFuture<TransactionUpload> uploadBatches(
@@ -512,7 +494,7 @@ public final class KafkaResultWriter implements ResultWriter {
         .getEndOffsets()
         .forEach(
             (partition, endOffset) -> {
-              long previousOffset = endOffsets[Arrays.binarySearch(partitions, partition)];
+              long previousOffset = getEndOffset(partition);
               if (isChecked.test(previousOffset)
                   && endOffset
                       > previousOffset + upload.getRecordCounts().getOrDefault(partition, 0)) {
@@ -523,11 +505,13 @@ public final class KafkaResultWriter implements ResultWriter {
             });
   }
 
-  private void recordEndOffsets(Commit commit) {
-    commit
-        .endOffsets()
-        .forEach(
-            (partition, offset) -> endOffsets[Arrays.binarySearch(partitions, partition)] = offset);
+  private long getEndOffset(int partition) {
+    return endOffsets[Arrays.binarySearch(partitions, partition)];
+  }
+
+  private void recordEndOffsets(Map<Integer, Long> offsets) {
+    offsets.forEach(
+        (partition, offset) -> endOffsets[Arrays.binarySearch(partitions, partition)] = offset);
   }
 
   private long[] completeBatch(ProducerIdAndEpoch nextIdentity) {

@@ -24,6 +24,9 @@ final class Lz4FrameWriter {
 
   private final byte[] compressed = new byte[COMPRESSOR.maxCompressedLength(MAX_BLOCK_BYTES)];
 
+  /** Initializes this class, which extracts and loads the compressor's native library. */
+  static void loadCompressor() {}
+
   /** Returns the most that {@code byteCount} further bytes and the end mark add to a frame. */
   static int computeMaxBytes(int byteCount) {
     return byteCount + Integer.BYTES * (byteCount / MAX_BLOCK_BYTES + 3);

@@ -48,6 +48,7 @@ final class MarkerReader {
   private final TopicClient client;
   private final ProducerIdAndEpoch producer;
   private final RecordClock clock;
+  private final Map<Integer, Integer> unreplicatedEpochs;
   private final long startNanos = System.nanoTime();
 
   /** Where the search continues, for each partition whose marker is not stable yet. */
@@ -60,12 +61,15 @@ final class MarkerReader {
    * Creates a reader for the transaction that {@code producer} has just committed.
    *
    * @param fromOffsets for each partition of the transaction, an offset at or before its marker
+   * @param unreplicatedEpochs the leader epochs in which only the leader has acknowledged records
    */
   MarkerReader(
       TopicClient client,
       ProducerIdAndEpoch producer,
       Map<Integer, Long> fromOffsets,
+      Map<Integer, Integer> unreplicatedEpochs,
       RecordClock clock) {
+    this.unreplicatedEpochs = unreplicatedEpochs;
     this.client = client;
     this.producer = producer;
     this.clock = clock;
@@ -97,10 +101,21 @@ final class MarkerReader {
   }
 
   private CompletableFuture<Void> sendRequest(Node leader, List<Integer> partitions) {
+    partitions.forEach(this::checkLeaderEpoch);
     Map<Integer, Long> offsets = new HashMap<>();
     partitions.forEach(
         partition -> offsets.put(partition, requireNonNull(nextOffsets.get(partition))));
     return fetchPartitions(client, leader, offsets, this::searchMarker);
+  }
+
+  /** A new leader gets the marker even if it lacks the records. The fetch names its epoch. */
+  private void checkLeaderEpoch(int partition) {
+    int leaderEpoch = client.metadata().getPartition(partition).leaderEpoch();
+    if (unreplicatedEpochs.getOrDefault(partition, leaderEpoch) != leaderEpoch) {
+      throw new KafkaException(
+          "The leader of %s has changed to epoch %d, and may lack the transaction's records"
+              .formatted(client.getTopic().describePartition(partition), leaderEpoch));
+    }
   }
 
   /** A {@code read_committed} fetch above the stable offset would return at once, without data. */

@@ -1,12 +1,14 @@
 package dev.braid.connectors.kafka.result;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.LeaderRequests;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,25 +28,20 @@ import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
 public record ReservationMarker(TopicClient client) {
   /** Yields the marker's producer id, if the partition has held nothing but markers. */
   public CompletableFuture<Optional<Long>> findProducerId() {
-    List<PartitionData> responses = new ArrayList<>();
-    return repeatAttempt(
-            () ->
-                LeaderRequests.sendToLeaders(
-                    client,
-                    List.of(0),
-                    (leader, partitions) ->
-                        MarkerReader.fetchPartitions(
-                            client,
-                            leader,
-                            Map.of(0, 0L),
-                            data -> {
-                              if (data.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
-                                Futures.checkErrorCode(data.errorCode(), client.getTopic());
-                                responses.add(data);
-                              }
-                            })))
+    return fetchFirstBatches(List.of(0))
         .thenApply(
-            ignored -> responses.stream().findFirst().flatMap(ReservationMarker::readProducerId));
+            responses ->
+                responses.values().stream().findFirst().flatMap(ReservationMarker::readProducerId));
+  }
+
+  /** Yields whether each of {@code partitions} has held markers, and nothing else. */
+  public CompletableFuture<Boolean> checkOnlyMarkers(List<Integer> partitions) {
+    return fetchFirstBatches(partitions)
+        .thenApply(
+            responses ->
+                responses.size() == partitions.size()
+                    && responses.values().stream()
+                        .allMatch(data -> readProducerId(data).isPresent()));
   }
 
   /** Yields whether {@link #findProducerId} finds the producer of {@code transactionalId}. */
@@ -90,6 +87,30 @@ public record ReservationMarker(TopicClient client) {
                                 state.get().producerEpoch() == 0
                                     && state.get().transactionTimeoutMs()
                                         == TransactionCoordinator.TRANSACTION_TIMEOUT_MILLIS)));
+  }
+
+  /** Leaves out the partitions that no longer have offset 0. */
+  private CompletableFuture<Map<Integer, PartitionData>> fetchFirstBatches(
+      List<Integer> partitions) {
+    Map<Integer, PartitionData> responses = new HashMap<>();
+    return repeatAttempt(
+            () ->
+                LeaderRequests.sendToLeaders(
+                    client,
+                    partitions,
+                    (leader, ledPartitions) ->
+                        MarkerReader.fetchPartitions(
+                            client,
+                            leader,
+                            ledPartitions.stream()
+                                .collect(toMap(partition -> partition, partition -> 0L)),
+                            data -> {
+                              if (data.errorCode() != Errors.OFFSET_OUT_OF_RANGE.code()) {
+                                Futures.checkErrorCode(data.errorCode(), client.getTopic());
+                                responses.put(data.partitionIndex(), data);
+                              }
+                            })))
+        .thenApply(ignored -> responses);
   }
 
   /** An offset that the response lacks, as after a compaction, may have been a row. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.braid.connectors.kafka.client.Retry;
 import dev.braid.connectors.kafka.topic.TopicClient;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,12 +26,16 @@ final class TransactionProtocol {
    */
   private static final int FIRST_RESERVED_EPOCH = LAST_EPOCH - 32;
 
+  private static final long MAX_OPENING_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+
   /**
    * A transaction whose markers are in its partitions.
    *
    * @param endOffsets the offset after each partition's marker
+   * @param logWriteNanos how long the coordinator took to replicate its decision
    */
-  record Commit(ProducerIdAndEpoch nextProducer, Map<Integer, Long> endOffsets) {}
+  record Commit(
+      ProducerIdAndEpoch nextProducer, Map<Integer, Long> endOffsets, long logWriteNanos) {}
 
   private final TopicClient client;
   private final TransactionCoordinator coordinator;
@@ -50,17 +55,36 @@ final class TransactionProtocol {
   CompletableFuture<Commit> commitEmptyTransaction(
       ProducerIdAndEpoch producer, Map<Integer, Long> endOffsets) {
     if (endOffsets.isEmpty()) {
-      return completedFuture(new Commit(producer, endOffsets));
+      return completedFuture(new Commit(producer, endOffsets, /* logWriteNanos= */ 0));
     }
     return skipEpochs(producer, LAST_EPOCH)
         .thenCompose(
             current ->
                 repeatAttempt(() -> coordinator.addPartitions(current, endOffsets.keySet()))
-                    .thenCompose(ignored -> commitTransaction(current, endOffsets)));
+                    .thenCompose(ignored -> commitTransaction(current, endOffsets, Map.of())));
+  }
+
+  /**
+   * Opens a transaction in the partitions of {@code previous}, and returns its identity. The
+   * coordinator refuses that until it has written the completion of {@code previous} to its log.
+   */
+  CompletableFuture<ProducerIdAndEpoch> openNextTransaction(Commit previous) {
+    long delayNanos = Math.min(previous.logWriteNanos() / 2, MAX_OPENING_DELAY_NANOS);
+    return client
+        .thread()
+        .startDelay(delayNanos)
+        .thenCompose(ignored -> skipReservedEpochs(previous.nextProducer()))
+        .thenCompose(
+            current ->
+                Retry.repeatAttempt(
+                    client.thread(),
+                    KafkaResultWriter.TIMEOUT,
+                    delayNanos,
+                    () -> coordinator.addPartitions(current, previous.endOffsets().keySet())));
   }
 
   /** Returns the next identity, without fencing a successor. No transaction may be open. */
-  CompletableFuture<ProducerIdAndEpoch> raiseEpoch(ProducerIdAndEpoch producer) {
+  private CompletableFuture<ProducerIdAndEpoch> raiseEpoch(ProducerIdAndEpoch producer) {
     return repeatAttempt(() -> coordinator.initializeProducer(producer));
   }
 
@@ -86,15 +110,23 @@ final class TransactionProtocol {
                     .ifPresent(startMillis -> clock.checkTimestamp(timestampMillis, startMillis)));
   }
 
-  /** Commits the open transaction, whose records end at {@code endOffsets}. */
+  /**
+   * Commits the open transaction, whose records end at {@code endOffsets}. It fails if a partition
+   * of {@code unreplicatedEpochs} has another leader epoch before its marker is replicated.
+   */
   CompletableFuture<Commit> commitTransaction(
-      ProducerIdAndEpoch producer, Map<Integer, Long> endOffsets) {
+      ProducerIdAndEpoch producer,
+      Map<Integer, Long> endOffsets,
+      Map<Integer, Integer> unreplicatedEpochs) {
+    long startNanos = System.nanoTime();
     return repeatAttempt(() -> coordinator.commitTransaction(producer))
         .thenCompose(
-            nextProducer ->
-                new MarkerReader(client, producer, endOffsets, clock)
-                    .waitForMarkers()
-                    .thenApply(markerEndOffsets -> new Commit(nextProducer, markerEndOffsets)));
+            nextProducer -> {
+              long logWriteNanos = System.nanoTime() - startNanos;
+              return new MarkerReader(client, producer, endOffsets, unreplicatedEpochs, clock)
+                  .waitForMarkers()
+                  .thenApply(offsets -> new Commit(nextProducer, offsets, logWriteNanos));
+            });
   }
 
   /** From {@code firstSkippedEpoch} on, raises the epoch until Kafka assigns a new producer id. */

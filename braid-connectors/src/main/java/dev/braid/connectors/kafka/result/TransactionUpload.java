@@ -1,7 +1,6 @@
 package dev.braid.connectors.kafka.result;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.Retry;
@@ -14,10 +13,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -31,56 +28,53 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the batches of one transaction, or of an append without one. A partition has one batch in
- * flight, and its leader recognizes a repeated batch by its sequence number, so every request can
- * be retried.
+ * Appends one transactional batch to each of some partitions. A leader recognizes a repeated batch
+ * by its sequence number, so every request can be retried.
  */
 final class TransactionUpload {
   /** From this version on, the leader itself adds the partition to the transaction. */
   private static final short MIN_PRODUCE_VERSION = 12;
 
-  /** From this version on, a request names the topic by id, so a recreated topic refuses it. */
-  private static final short MIN_TOPIC_ID_VERSION = 13;
-
   private static final short ACKS_ALL = -1;
+  private static final short ACKS_LEADER = 1;
   private static final int TIMEOUT_MILLIS = 5000;
 
-  /** An upload starts no further batch after this time, which is well within Kafka's timeout. */
+  /** An upload counts as delayed after this time, which is well within Kafka's timeout. */
   private static final Duration MAX_DURATION = Duration.ofSeconds(5);
 
   private final TopicClient client;
   private final String transactionalId;
-  private final @Nullable AppendRoute route;
-  private final Map<Integer, Queue<MemoryRecords>> unacknowledgedBatches;
+  private final short acks;
+  private final Map<Integer, MemoryRecords> unacknowledgedBatches;
+  private final Map<Integer, Integer> leaderEpochs = new HashMap<>();
   private final Map<Integer, Long> endOffsets = new HashMap<>();
   private final Map<Integer, Integer> recordCounts = new HashMap<>();
   private final long startNanos = System.nanoTime();
   private boolean wasThrottled;
   private boolean isTopicIdUnchecked;
 
-  /** {@code route} is null for transactional {@code batches}. */
+  /** Unless it {@code waitsForReplicas}, only the marker that follows shows their replication. */
   TransactionUpload(
       TopicClient client,
       String transactionalId,
-      @Nullable AppendRoute route,
-      Map<Integer, Queue<MemoryRecords>> batches) {
+      boolean waitsForReplicas,
+      Map<Integer, MemoryRecords> batches) {
     this.client = client;
     this.transactionalId = transactionalId;
-    this.route = route;
+    this.acks = waitsForReplicas ? ACKS_ALL : ACKS_LEADER;
     this.unacknowledgedBatches = batches;
   }
 
-  /** Appends all batches, or stops early if the upload {@link #isDelayed}. */
+  /** Succeeds only when every batch that was sent is acknowledged, so the counts are exact. */
   CompletableFuture<?> appendBatches() {
-    return appendFirstBatches()
-        .thenCompose(
-            ignored ->
-                unacknowledgedBatches.isEmpty() || isDelayed()
-                    ? completedFuture(null)
-                    : appendBatches());
+    return Retry.repeatAttempt(
+        client.thread(),
+        KafkaResultWriter.TIMEOUT,
+        () ->
+            LeaderRequests.sendToLeaders(
+                client, unacknowledgedBatches.keySet(), this::sendRequest));
   }
 
   /**
@@ -91,12 +85,12 @@ final class TransactionUpload {
     int largestPartition =
         Collections.max(
             unacknowledgedBatches.keySet(),
-            Comparator.comparingInt(partition -> getBatches(partition).element().sizeInBytes()));
+            Comparator.comparingInt(partition -> getBatch(partition).sizeInBytes()));
     int leaderId = client.metadata().getPartition(largestPartition).leaderId();
     unacknowledgedBatches
         .keySet()
         .removeIf(partition -> client.metadata().getPartition(partition).leaderId() != leaderId);
-    return appendFirstBatches();
+    return appendBatches();
   }
 
   /**
@@ -124,9 +118,9 @@ final class TransactionUpload {
     return recordCounts;
   }
 
-  /** Returns whether every leader has addressed the topic by its id. */
-  boolean hasUsedTopicId() {
-    return !isTopicIdUnchecked;
+  /** Returns the leader epoch of each partition whose records may not be replicated yet. */
+  Map<Integer, Integer> getUnreplicatedEpochs() {
+    return acks == ACKS_ALL ? Map.of() : leaderEpochs;
   }
 
   boolean wasThrottled() {
@@ -137,47 +131,26 @@ final class TransactionUpload {
     return wasThrottled || System.nanoTime() - startNanos > MAX_DURATION.toNanos();
   }
 
-  /** Succeeds only when every batch that was sent is acknowledged, so the counts are exact. */
-  private CompletableFuture<List<Void>> appendFirstBatches() {
-    return Retry.repeatAttempt(
-        client.thread(),
-        KafkaResultWriter.TIMEOUT,
-        () ->
-            LeaderRequests.sendToLeaders(
-                client, unacknowledgedBatches.keySet(), this::sendRequest));
-  }
-
   private CompletableFuture<Void> sendRequest(Node leader, List<Integer> partitions) {
     TopicProduceData topic =
         new TopicProduceData().setName(client.getTopic().name()).setTopicId(client.getTopic().id());
     for (int partition : partitions) {
-      MemoryRecords batch = getBatches(partition).element();
+      MemoryRecords batch = getBatch(partition);
+      leaderEpochs.put(partition, client.metadata().getPartition(partition).leaderEpoch());
       topic.partitionData().add(new PartitionProduceData().setIndex(partition).setRecords(batch));
     }
     ProduceRequestData data =
         new ProduceRequestData()
-            .setTransactionalId(route == null ? transactionalId : null)
-            .setAcks(ACKS_ALL)
+            .setTransactionalId(transactionalId)
+            .setAcks(acks)
             .setTimeoutMs(TIMEOUT_MILLIS);
     data.topicData().add(topic);
-    short minVersion = route == null ? MIN_PRODUCE_VERSION : MIN_TOPIC_ID_VERSION;
     ProduceRequest.Builder request =
-        new ProduceRequest.Builder(minVersion, ApiKeys.PRODUCE.latestVersion(), data);
-    return sendOnRoute(leader, request).thenAccept(this::handleResponse);
-  }
-
-  private CompletableFuture<ProduceResponse> sendOnRoute(
-      Node leader, ProduceRequest.Builder request) {
-    if (route == null) {
-      return client.thread().sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS);
-    }
-    return route.hasSameLeaders(client)
-        ? client
-            .thread()
-            .sendOnConnectionBefore(
-                route.unfencedNanos(), leader, request, ProduceResponse.class, TIMEOUT_MILLIS)
-        : CompletableFuture.failedFuture(
-            new KafkaException("A partition of " + client.getTopic() + " has a new leader"));
+        new ProduceRequest.Builder(MIN_PRODUCE_VERSION, ApiKeys.PRODUCE.latestVersion(), data);
+    return client
+        .thread()
+        .sendRequest(leader, request, ProduceResponse.class, TIMEOUT_MILLIS)
+        .thenAccept(this::handleResponse);
   }
 
   private void handleResponse(ProduceResponse response) {
@@ -187,14 +160,10 @@ final class TransactionUpload {
     List<PartitionProduceResponse> results = topic.partitionResponses();
     for (PartitionProduceResponse result : results) {
       if (result.errorCode() == Errors.NONE.code()) {
-        Queue<MemoryRecords> batches = getBatches(result.index());
-        MemoryRecords batch = batches.remove();
-        int recordCount = batch.firstBatch().countOrNull();
-        recordCounts.merge(result.index(), recordCount, Integer::sum);
+        int recordCount = getBatch(result.index()).firstBatch().countOrNull();
+        unacknowledgedBatches.remove(result.index());
+        recordCounts.put(result.index(), recordCount);
         endOffsets.put(result.index(), result.baseOffset() + recordCount);
-        if (batches.isEmpty()) {
-          unacknowledgedBatches.remove(result.index());
-        }
       }
     }
     results.forEach(this::checkRowSize);
@@ -207,7 +176,7 @@ final class TransactionUpload {
             == endOffsets.getOrDefault(partition, 0L);
   }
 
-  private Queue<MemoryRecords> getBatches(int partition) {
+  private MemoryRecords getBatch(int partition) {
     return requireNonNull(unacknowledgedBatches.get(partition));
   }
 
@@ -216,7 +185,7 @@ final class TransactionUpload {
     if (result.errorCode() != Errors.MESSAGE_TOO_LARGE.code()) {
       return;
     }
-    MemoryRecords batch = getBatches(result.index()).element();
+    MemoryRecords batch = getBatch(result.index());
     if (batch.firstBatch().countOrNull() == 1) {
       byte[] key = Utils.toArray(batch.records().iterator().next().key());
       throw new RecordTooLargeException(

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,6 +126,19 @@ public final class TopicMetadata {
           "No broker leads " + topic.describePartition(partition));
     }
     return leader;
+  }
+
+  /** Returns the other replicas of a known partition whose brokers are live. They may lag. */
+  public List<Node> listFollowers(int partition) {
+    PartitionState state = getPartition(partition);
+    List<Node> followers = new ArrayList<>();
+    for (int brokerId : state.replicaIds()) {
+      Node broker = brokers.findBroker(brokerId);
+      if (brokerId != state.leaderId() && broker != null) {
+        followers.add(broker);
+      }
+    }
+    return followers;
   }
 
   /**

@@ -14,10 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
@@ -50,30 +48,6 @@ class ClientThreadTest {
   @Test
   void failsARequestToASilentServer() {
     assertRetriableFailure(sendRequest());
-  }
-
-  @Test
-  void sendsARestrictedRequestOnlyOnAnEarlierConnection() throws Exception {
-    try (FakeBroker broker = new FakeBroker(0)) {
-      long beforeConnectionNanos = System.nanoTime();
-      MetadataRequest.Builder request = new MetadataRequest.Builder(List.of(), false);
-      LongFunction<CompletableFuture<MetadataResponse>> sendBefore =
-          limitNanos ->
-              client.submitOperation(
-                  () ->
-                      client.sendOnConnectionBefore(
-                          limitNanos, broker.node, request, MetadataResponse.class, 60_000));
-      client
-          .submitOperation(
-              () -> client.sendRequest(broker.node, request, MetadataResponse.class, 60_000))
-          .join();
-
-      assertThat(sendBefore.apply(System.nanoTime()).join().clusterId())
-          .isEqualTo(FakeBroker.CLUSTER_ID);
-      assertThatThrownBy(sendBefore.apply(beforeConnectionNanos)::join)
-          .hasMessageContaining("may have restarted");
-      assertThat(broker.acceptedCount).hasValue(1);
-    }
   }
 
   @Test

@@ -63,6 +63,66 @@ class FetchedRecordsTest {
     assertThat(cursor.advanceRecord()).isFalse();
   }
 
+  /** Values of zeros exceed the ratio for which a zstd batch is decompressed in one call. */
+  @Test
+  void laterBatchesOfAnyCompressionLeaveEarlierValuesIntact() {
+    for (int seed = 0; seed < 30; seed++) {
+      Random random = new Random(seed);
+      List<byte[]> expected = new ArrayList<>();
+      MemoryRecords[] batches = new MemoryRecords[1 + random.nextInt(40)];
+      for (int index = 0; index < batches.length; index++) {
+        long baseOffset = expected.size();
+        SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(20)];
+        for (int record = 0; record < records.length; record++) {
+          byte[] value = new byte[random.nextInt(random.nextInt(20) == 0 ? 100_000 : 200)];
+          if (value.length < 1000) {
+            random.nextBytes(value);
+          }
+          expected.add(value);
+          records[record] = new SimpleRecord(value);
+        }
+        CompressionType type =
+            random.nextBoolean() ? CompressionType.ZSTD : CompressionType.forId(random.nextInt(5));
+        batches[index] =
+            MemoryRecords.withRecords(baseOffset, Compression.of(type).build(), records);
+      }
+      RecordCursor cursor = openCursor(parseBatches(0, batches));
+      cursor.limitWindowBytes(1 << random.nextInt(8, 20));
+      List<ByteBuffer> values = new ArrayList<>();
+
+      while (cursor.advanceRecord()) {
+        values.add(
+            ByteBuffer.wrap(cursor.getArray(), cursor.getValueStart(), cursor.getValueLength()));
+        if (random.nextInt(10) == 0) {
+          cursor.releaseLargeWindow();
+        }
+      }
+
+      assertThat(values)
+          .as("seed %d", seed)
+          .isEqualTo(expected.stream().map(ByteBuffer::wrap).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void smallBatchesShareAWindow(CompressionType compression) {
+    MemoryRecords[] batches = new MemoryRecords[50];
+    Arrays.setAll(
+        batches,
+        offset ->
+            MemoryRecords.withRecords(
+                offset, Compression.of(compression).build(), new SimpleRecord(new byte[10])));
+    RecordCursor cursor = openCursor(parseBatches(0, batches));
+    cursor.advanceRecord();
+    byte[] window = cursor.getArray();
+
+    for (int offset = 1; offset < batches.length; offset++) {
+      assertThat(cursor.advanceRecord()).isTrue();
+      assertThat(cursor.getArray()).isSameAs(window);
+    }
+  }
+
   @Test
   void unloadableDecompressorIsNoFaultOfTheBatch() {
     FetchedRecords records =

@@ -8,10 +8,9 @@ import dev.braid.core.connector.ResultBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ProducerIdAndEpoch;
@@ -44,28 +43,30 @@ class BatchEncoderTest {
       expectedValues.add(valueBytes == 0 ? null : ByteBuffer.wrap(value.toByteArray()));
     }
 
-    Queue<MemoryRecords> batches =
-        BatchEncoder.encodeTransaction(
-                new UncommittedRecords(rows),
-                Integer.MAX_VALUE,
-                ProducerSequences.ofTransaction(new ProducerIdAndEpoch(1, (short) 0)),
-                0,
-                1,
-                new BatchSizeLimit(new TopicSettings("compact", limitBytes, "lz4", false), false))
-            .get(0);
-
+    UncommittedRecords remaining = new UncommittedRecords(rows);
     List<ByteBuffer> values = new ArrayList<>();
-    for (MemoryRecords records : batches) {
-      RecordBatch batch = records.firstBatch();
+    int batchCount = 0;
+    for (; !remaining.isEmpty(); batchCount++) {
+      RecordBatch batch =
+          BatchEncoder.encodeTransaction(
+                  remaining,
+                  Integer.MAX_VALUE,
+                  new ProducerIdAndEpoch(1, (short) 0),
+                  0,
+                  1,
+                  new BatchSizeLimit(new TopicSettings("compact", limitBytes, "lz4", false), false))
+              .get(0)
+              .firstBatch();
+      remaining.removeRecords(Map.of(0, batch.countOrNull()));
       batch.ensureValid();
       assertThat(batch.compressionType()).isEqualTo(CompressionType.LZ4);
       assertThat(batch.sizeInBytes()).isLessThanOrEqualTo(limitBytes);
-      assertThat(batch.baseSequence()).isEqualTo(values.size());
+      assertThat(batch.baseSequence()).isZero();
       for (Record row : batch) {
         values.add(row.value());
       }
     }
     assertThat(values).isEqualTo(expectedValues);
-    assertThat(batches).hasSize(expectedBatchCount);
+    assertThat(batchCount).isEqualTo(expectedBatchCount);
   }
 }

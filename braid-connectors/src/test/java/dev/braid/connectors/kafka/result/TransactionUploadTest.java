@@ -43,11 +43,11 @@ class TransactionUploadTest {
           new TransactionUpload(
               client,
               "sink",
-              /* route= */ null,
+              /* waitsForReplicas= */ true,
               BatchEncoder.encodeTransaction(
                   new UncommittedRecords(batch),
                   1000,
-                  ProducerSequences.ofTransaction(new ProducerIdAndEpoch(1, (short) 0)),
+                  new ProducerIdAndEpoch(1, (short) 0),
                   0,
                   1,
                   new BatchSizeLimit(

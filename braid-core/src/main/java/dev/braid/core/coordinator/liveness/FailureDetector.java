@@ -8,12 +8,16 @@ import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +112,7 @@ public final class FailureDetector {
     revokedByNodeId
         .values()
         .removeIf(revoked -> clock.getNanos() - revoked.lastHeartbeatNanos > HISTORY_NANOS);
+    Set<String> failingRacks = new HashSet<>();
     for (Liveness liveness : List.copyOf(sessions.values())) {
       if (!state.isSessionActive(liveness.session.id())) {
         sessions.remove(liveness.session.id());
@@ -118,9 +123,11 @@ public final class FailureDetector {
             Math.max(lastRevokedHeartbeatNanos, liveness.lastHeartbeatNanos);
         if (isObserved(liveness) && !liveness.isDisconnected && !liveness.isSuperseded) {
           revokedByNodeId.put(liveness.session.getNode().id(), liveness);
+          failingRacks.add(liveness.session.getNode().rack());
         }
       }
     }
+    shortenTimeoutsInLostRacks(failingRacks);
     for (WorkerSession session : state.listActiveSessions()) {
       if (!sessions.containsKey(session.id())) {
         Liveness revoked = revokedByNodeId.remove(session.getNode().id());
@@ -151,6 +158,40 @@ public final class FailureDetector {
         target.hasHadTasks = true;
       }
     }
+  }
+
+  /**
+   * A long timeout allows for a stall. That is no likely cause once most of a worker's rack went
+   * silent when it did, and has been revoked for that. See journal/slow-sources.md.
+   */
+  private void shortenTimeoutsInLostRacks(Set<String> racks) {
+    if (racks.isEmpty()) {
+      return;
+    }
+    Map<String, List<Liveness>> revokedByRack = groupByRack(revokedByNodeId.values(), racks);
+    groupByRack(sessions.values(), racks)
+        .forEach(
+            (rack, active) -> {
+              for (Liveness liveness : active) {
+                long revokedCount =
+                    revokedByRack.getOrDefault(rack, List.of()).stream()
+                        .filter(revoked -> !revoked.isSuperseded)
+                        .mapToLong(
+                            revoked -> revoked.lastHeartbeatNanos - liveness.lastHeartbeatNanos)
+                        .filter(offsetNanos -> Math.abs(offsetNanos) < settings.leaseNanos())
+                        .count();
+                if (revokedCount > active.size()) {
+                  liveness.timeout.shortenUntilHeartbeat();
+                }
+              }
+            });
+  }
+
+  private static Map<String, List<Liveness>> groupByRack(
+      Collection<Liveness> workers, Set<String> racks) {
+    return workers.stream()
+        .filter(liveness -> racks.contains(liveness.session.getNode().rack()))
+        .collect(Collectors.groupingBy(liveness -> liveness.session.getNode().rack()));
   }
 
   /** Call it before each event. A coordinator that runs has one in every heartbeat interval. */

@@ -47,6 +47,11 @@ final class SuspicionTimeout {
     hasNewWork = true;
   }
 
+  /** Gives the current silence the shortest timeout. */
+  void shortenUntilHeartbeat() {
+    timeoutNanos = settings.getMinSuspicionTimeoutNanos();
+  }
+
   /** Takes the silence before a message. One that no timeout would have covered was an outage. */
   void recordGap(long gapNanos, long now) {
     if (gapNanos > computePeakGapNanos(now) && gapNanos < settings.getMaxSuspicionTimeoutNanos()) {

@@ -198,7 +198,7 @@ public final class Membership {
   /** A cluster on a copy of the store also starts with a takeover, so each claim is verified. */
   public static void suspendClaims(StateDraft draft) {
     for (JobState job : draft.getState().getJobs()) {
-      for (int sinkIndex = 0; sinkIndex < job.getTopology().results().size(); sinkIndex++) {
+      for (int sinkIndex : job.getTopology().plan().listActiveSinks()) {
         TopicClaim claim = job.getDefinition().getClaim(sinkIndex);
         if (claim.isHeld()) {
           draft.putClaim(job, sinkIndex, claim.withState(TopicClaim.State.UNVERIFIED));

@@ -1,0 +1,59 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.core.plan.ViewPlan;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ErasureTest {
+  private static final String SOURCE =
+      """
+      CREATE SOURCE s (ts TIMESTAMP, k VARCHAR NOT NULL, year BIGINT, tags ARRAY<VARCHAR>)
+      WITH (bootstrap_servers = 'h:1', topic = 't');
+      CREATE MATERIALIZED VIEW other AS SELECT k, COUNT(*) AS n FROM s GROUP BY k;
+      """;
+  private static final String QUERY = "SELECT k, COUNT(*) FROM s GROUP BY k";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          delete_when = year > 0 | | a condition in single quotes
+          delete_when = '' | | in delete_when: expected an expression
+          delete_when = 'year >' | | in delete_when: syntax error
+          delete_when = 'year > 0; DROP' | | expected the end of the condition
+          delete_when = 'k = ''a' | | the quote is never closed
+          delete_when = '${condition}' | | a parameter must be inside quotes
+          delete_when = 'typo > 0' | | 'typo'
+          delete_when = 'year' | | BOOLEAN
+          delete_when = 'COUNT(*) > 1' | | COUNT
+          delete_when = 'TRUE', delete_when = 'TRUE' | | each at most once
+          delete_when = 'TRUE' | SELECT COUNT(*) FROM TUMBLE(s, ts, INTERVAL '1' DAY) GROUP BY k, window_start | a view with windows cannot have delete_when
+          delete_when = 'TRUE', retention = '1 day' | SELECT DISTINCT ON (k) * FROM s | DISTINCT ON cannot have delete_when
+          delete_when = 'TRUE' | SELECT * FROM other ORDER BY n LIMIT 3 | takes no options
+          delete_when = 'TRUE' | SELECT k, COUNT(*) FROM s CROSS JOIN UNNEST(tags) AS tag GROUP BY k | needs a GROUP BY column from the array
+          """)
+  void invalidOptionIsRefusedWithItsCauseAndLine(String options, String query, String cause) {
+    assertThatThrownBy(() -> compileView(options, query == null ? QUERY : query))
+        .isInstanceOf(JobFileException.class)
+        .hasMessageStartingWith("line 4,")
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void conditionTakesParametersInItsOwnStrings() throws JobFileException {
+    assertThat(compileView("'delete_when' = 'year = 0 AND k = ''${condition}'''", QUERY))
+        .isEqualTo(compileView("DELETE_WHEN = 'year = 0 AND k = ''TRUE'''", QUERY));
+  }
+
+  private static ViewPlan compileView(String options, String query) throws JobFileException {
+    String view = "CREATE MATERIALIZED VIEW v WITH (%s) AS %s".formatted(options, query);
+    return JobCompiler.compileJob(SOURCE + view, Map.of("condition", "TRUE")).views().get(1);
+  }
+}

@@ -1,0 +1,209 @@
+package dev.braid.simulation;
+
+import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.core.channel.MessageType;
+import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.simulation.fault.Damage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kafka returns to an older copy, and writes new records with the lost ones' leader epoch. */
+class RestoredKafkaScheduleTest {
+  private static final int COPIED_EVENT_COUNT = 2;
+  private static final int LOST_EVENT_COUNT = 3;
+
+  private final ScriptedJob job = new ScriptedJob();
+
+  /** Without an election, the copy is a memory snapshot. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void cursorRevealsALossThatTheSourcesCheckpointPrecedes(
+      boolean hasElection, boolean restartsReceivers) {
+    checkpointCopiedEvents(hasElection);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    publishLostEvents();
+    job.faults.restartTask(SOURCE, 2 * SECOND);
+    if (restartsReceivers) {
+      listReceivers().forEach(receiver -> job.faults.restartTask(receiver, 2 * SECOND));
+    }
+    job.simulation.runFor(SECOND);
+    puts.dropItems();
+
+    restoreAndRegrow();
+
+    assertSourceFindsReplacement();
+  }
+
+  @Test
+  void restoreBetweenALookupAndTheSourcesReadIsFound() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    publishLostEvents();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    job.restartTasks(SOURCE);
+    job.simulation.runFor(2 * SECOND);
+    puts.dropItems();
+    job.holdPackets(MessageType.DELTA_FRAME, List.of(SOURCE));
+
+    restoreAndRegrow();
+    fetches.releaseItems();
+
+    assertSourceFindsReplacement();
+  }
+
+  /** The source has stored the leader as checked before that leader's first record. */
+  @Test
+  void resultPositionsRevealALossThatNoCheckpointCovers() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    restartAllTasksWithoutCheckpoints();
+
+    restoreAndRegrow();
+
+    job.assertKeyStaysUnavailable(15 * SECOND);
+    RepairOutcomes.assertRefused(job, job.sink, Diagnosis.Kind.DIVERGED);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
+  }
+
+  /**
+   * No task waits for the sinks after a restart without an election, so a row precedes the stop.
+   */
+  @Test
+  void resultPositionsRevealAMemorySnapshot() {
+    checkpointCopiedEvents(/* hasElection= */ false);
+    restartAllTasksWithoutCheckpoints();
+    job.holdKafkaRequests(job.sink, "commit");
+    job.holdPackets(MessageType.READ_REPLY, List.of(job.owner));
+
+    restoreAndRegrow();
+
+    job.simulation.runUntil("the sink fails", () -> job.getState(job.sink) == TaskState.FAILED);
+    job.simulation.runFor(SECOND);
+    assertThat(RepairOutcomes.getDiagnosis(job, job.sink).kind())
+        .isEqualTo(Diagnosis.Kind.DIVERGED);
+  }
+
+  /** The source and the owner get the same responses as in any restart without an election. */
+  @Test
+  void noReadPrecedesTheSinksReportOfAMemorySnapshot() {
+    checkpointCopiedEvents(/* hasElection= */ false);
+    restartAllTasksWithoutCheckpoints();
+
+    restoreAndRegrow();
+
+    expectFailure(
+        "Rows can precede the report of Kafka's memory snapshot",
+        "OK with version 8 lacks 3 events",
+        () -> job.simulation.runFor(8 * SECOND));
+  }
+
+  /** Kafka reports a truncation at offset 4, but the records from offset 2 on are replaced. */
+  @Test
+  void furtherElectionHidesNoEarlierPartOfTheLoss() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    publishLostEvents();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var lookups = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(SECOND);
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.produceKeyEvents(2);
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(4);
+    fetches.releaseItems();
+    lookups.releaseItems();
+
+    assertSourceFindsReplacement();
+  }
+
+  /** The source's live reader has not noticed the restore when the owner needs a backfill. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backfillSendsNoReplacement(boolean isSourceHeld) {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    var puts = job.holdStoreRequests(job.owner, "put", "");
+    publishLostEvents();
+    job.restartTasks(SOURCE);
+    job.runUntilEpoch(SOURCE, 2);
+    job.runUntilRunning(SOURCE);
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    if (isSourceHeld) {
+      job.faults.restartTask(SOURCE, 20 * SECOND);
+    }
+    job.restartTasks(job.owner);
+    job.runUntilHeld(fetches);
+    job.simulation.runFor(SECOND);
+    puts.dropItems();
+
+    restoreAndRegrow();
+    fetches.releaseItems();
+
+    job.assertKeyStaysUnavailable(10 * SECOND);
+  }
+
+  @Test
+  void restartedSourceLooksUpOneBatchForAllItsReceivers() {
+    checkpointCopiedEvents(/* hasElection= */ false);
+    publishLostEvents();
+    var lookups = job.holdKafkaRequests(SOURCE, "compareBatch");
+    job.restartTasks(SOURCE);
+    job.runUntilHeld(lookups);
+    job.simulation.runFor(SECOND);
+    job.holdKafkaRequests(SOURCE, "compareBatch");
+    lookups.releaseItems();
+
+    job.produceColdEvents(0, 20);
+
+    job.assertConverges();
+  }
+
+  private void checkpointCopiedEvents(boolean hasElection) {
+    job.produceKeyEvents(COPIED_EVENT_COUNT);
+    job.assertConverges();
+    if (hasElection) {
+      job.getInputLog().electLeader();
+    }
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  private void publishLostEvents() {
+    job.produceKeyEvents(LOST_EVENT_COUNT);
+    job.readUntilKeyIsCurrent();
+    job.simulation.runFor(5 * SECOND);
+  }
+
+  private void restartAllTasksWithoutCheckpoints() {
+    List<TaskId> tasks = job.simulation.getTopology().listTasks();
+    var puts = tasks.stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
+    publishLostEvents();
+    tasks.forEach(task -> job.faults.restartTask(task, 2 * SECOND));
+    job.simulation.runFor(SECOND);
+    puts.forEach(held -> held.dropItems());
+  }
+
+  private void restoreAndRegrow() {
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.produceKeyEvents(2 * LOST_EVENT_COUNT);
+  }
+
+  private void assertSourceFindsReplacement() {
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
+    assertThat(RepairOutcomes.getDiagnosis(job, SOURCE)).matches(BatchChecksum::isMismatch);
+  }
+
+  private List<TaskId> listReceivers() {
+    return job.simulation.getTopology().listTasks().stream()
+        .filter(task -> task.kind() == TaskKind.AGGREGATE || task.kind() == TaskKind.PARTIAL)
+        .toList();
+  }
+}
