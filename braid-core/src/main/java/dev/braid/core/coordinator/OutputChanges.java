@@ -2,17 +2,13 @@ package dev.braid.core.coordinator;
 
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
-import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.OutputColumn;
-import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.ImportedColumns;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The changes of an update that keep all tasks and their totals: a sink's commit interval, and
@@ -81,19 +77,18 @@ public final class OutputChanges {
         .toList();
   }
 
-  /** An import sets the counter of a nullable sum only to 0 or 1, unless that is a column. */
+  /**
+   * Unless a counter is a column, an import sets it only to 0 or 1, or to an estimate if it is the
+   * version.
+   */
   private static void checkImportedCounts(JobTopology job, int view, ViewPlan submitted) {
     if (job.origin() == null || !job.origin().importedViews().contains(view)) {
       return;
     }
-    Set<Expression.RowValue> known =
-        new HashSet<>(
-            Set.of(new Expression.RowValue(Expression.RowValue.Part.COUNT, RowLayout.VERSION)));
-    for (OutputColumn column : listImportedColumns(job.plan().views().get(view))) {
-      known.addAll(ImportedColumns.listInputs(submitted.layout(), column));
-    }
+    List<OutputColumn> storedColumns = listImportedColumns(job.plan().views().get(view));
     for (OutputColumn column : listImportedColumns(submitted)) {
-      if (!known.containsAll(ImportedColumns.listInputs(submitted.layout(), column))) {
+      if (!storedColumns.contains(column)
+          && !ImportedColumns.isDetermined(submitted.layout(), storedColumns, column)) {
         throw new OperationException(
             OperationException.Reason.CONFLICT,
             "column '%s' needs a COUNT that the imported rows of view '%s' did not have"

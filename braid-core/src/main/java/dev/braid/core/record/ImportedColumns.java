@@ -10,6 +10,7 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -53,50 +54,79 @@ public final class ImportedColumns {
       throw new IllegalArgumentException(
           "cannot import view %s, because it has DISTINCT ON".formatted(view.name()));
     }
-    List<Column> columns = new ArrayList<>(List.of(createCounter(VERSION_NAME, RowLayout.VERSION)));
-    List<OutputColumn> derivedColumns = new ArrayList<>();
+    List<Column> columns = findColumns(view.layout(), view.outputColumns());
     for (OutputColumn output : view.outputColumns()) {
-      findColumn(view.layout(), output)
-          .ifPresentOrElse(columns::add, () -> derivedColumns.add(output));
-    }
-    columns.sort(Comparator.comparing(Column::kind));
-    for (OutputColumn output : derivedColumns) {
-      for (Expression.RowValue input : listInputs(view.layout(), output)) {
-        if (columns.stream().noneMatch(column -> holdsValue(view.layout(), column, input))) {
-          throw new IllegalArgumentException(
-              "cannot import view %s, because column %s %s"
-                  .formatted(
-                      view.name(), output.name(), explainMissingInput(view.layout(), input)));
-        }
+      Expression.RowValue input = findMissingInput(view.layout(), columns, output);
+      if (input != null) {
+        throw new IllegalArgumentException(
+            "cannot import view %s, because column %s %s"
+                .formatted(view.name(), output.name(), explainMissingInput(view.layout(), input)));
       }
     }
+    columns.add(0, createCounter(VERSION_NAME, RowLayout.VERSION));
+    columns.sort(Comparator.comparing(Column::kind));
     return columns;
   }
 
-  /** Returns the accumulators that {@code output} reads. */
-  public static List<Expression.RowValue> listInputs(RowLayout layout, OutputColumn output) {
-    List<Expression.RowValue> inputs = new ArrayList<>();
-    if (output instanceof OutputColumn.Computed computed) {
-      collectInputs(computed.value(), inputs);
-    } else if (output instanceof OutputColumn.Count count) {
-      inputs.add(new Expression.RowValue(Expression.RowValue.Part.COUNT, count.word()));
-    } else if (output instanceof OutputColumn.Sum sum) {
-      inputs.add(
-          new Expression.RowValue(
-              Expression.RowValue.Part.SUM, (sum.word() - layout.getSumWord(0)) / 2));
-    }
-    return inputs;
+  /** Returns whether the values of {@code importedOutputs} determine that of {@code output}. */
+  public static boolean isDetermined(
+      RowLayout layout, List<OutputColumn> importedOutputs, OutputColumn output) {
+    return findMissingInput(layout, findColumns(layout, importedOutputs), output) == null;
   }
 
-  /** The counter of a nullable sum is left out, because only its being zero matters. */
-  private static void collectInputs(Expression expression, List<Expression.RowValue> inputs) {
-    if (expression instanceof Expression.RowValue input) {
-      inputs.add(input);
-    } else if (findSumCounter(expression) != null) {
-      collectInputs(expression.listOperands().get(1), inputs);
-    } else {
-      expression.listOperands().forEach(operand -> collectInputs(operand, inputs));
+  private static List<Column> findColumns(RowLayout layout, List<OutputColumn> outputs) {
+    List<Column> columns = new ArrayList<>();
+    outputs.forEach(output -> findColumn(layout, output).ifPresent(columns::add));
+    return columns;
+  }
+
+  /** {@code columns} lack {@code version}, which a file may estimate and so is no COUNT(*). */
+  private static Expression.@Nullable RowValue findMissingInput(
+      RowLayout layout, List<Column> columns, OutputColumn output) {
+    if (output instanceof OutputColumn.Computed computed) {
+      return findMissingInput(layout, columns, computed.value());
     }
+    if (output instanceof OutputColumn.Count count) {
+      return findMissingInput(
+          layout, columns, new Expression.RowValue(Expression.RowValue.Part.COUNT, count.word()));
+    }
+    if (!(output instanceof OutputColumn.Sum sum)) {
+      return null;
+    }
+    return isZeroKnown(columns, sum.countWord())
+        ? findMissingInput(
+            layout,
+            columns,
+            new Expression.RowValue(
+                Expression.RowValue.Part.SUM, (sum.word() - layout.getSumWord(0)) / 2))
+        : new Expression.RowValue(Expression.RowValue.Part.COUNT, sum.countWord());
+  }
+
+  private static Expression.@Nullable RowValue findMissingInput(
+      RowLayout layout, List<Column> columns, Expression expression) {
+    if (expression instanceof Expression.RowValue input) {
+      return columns.stream().anyMatch(column -> holdsValue(layout, column, input)) ? null : input;
+    }
+    Expression.RowValue counter = findTestedCounter(expression);
+    if (counter != null) {
+      return isZeroKnown(columns, counter.index()) ? null : counter;
+    }
+    return expression.listOperands().stream()
+        .map(operand -> findMissingInput(layout, columns, operand))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether {@code columns} tell if the counter at {@code word} is zero. */
+  private static boolean isZeroKnown(List<Column> columns, int word) {
+    return word == RowLayout.VERSION
+        || columns.stream()
+            .anyMatch(
+                column ->
+                    column.kind() == Kind.COUNT
+                        ? column.word() == word
+                        : column.kind() == Kind.SUM && column.countWord() == word);
   }
 
   private static Optional<Column> findColumn(RowLayout layout, OutputColumn output) {
@@ -144,7 +174,13 @@ public final class ImportedColumns {
             && operands.get(1) instanceof Expression.RowValue sum
             && sum.part() == Expression.RowValue.Part.SUM
             && operands.get(2) instanceof Expression.NullLiteral
-            && operands.get(0) instanceof Expression.Comparison comparison
+        ? findTestedCounter(operands.get(0))
+        : null;
+  }
+
+  /** Returns the counter if {@code expression} is {@code counter > 0}. */
+  private static Expression.@Nullable RowValue findTestedCounter(Expression expression) {
+    return expression instanceof Expression.Comparison comparison
             && comparison.listOperands().get(0) instanceof Expression.RowValue counter
             && counter.part() == Expression.RowValue.Part.COUNT
             && comparison.equals(

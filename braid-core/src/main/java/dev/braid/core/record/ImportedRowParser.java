@@ -5,6 +5,7 @@ import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SourcePlan;
+import dev.braid.core.plan.TimestampUnit;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.state.table.Blobs;
@@ -24,6 +25,9 @@ public final class ImportedRowParser {
   /** The highest integer that every JSON parser reads exactly. */
   private static final long MAX_COUNT = (1L << 53) - 1;
 
+  private static final String AMBIGUOUS_TIME =
+      "which may not be epoch milliseconds; write the time in ISO 8601 with hyphens, such as 2027-01-06T12:20:00Z";
+
   private final ViewPlan view;
   private final KeyCodec keyCodec;
   private final List<ImportedColumns.Column> columns;
@@ -33,12 +37,15 @@ public final class ImportedRowParser {
 
   private final BitSet requiredKeyColumns = new BitSet();
   private final BitSet statedCounters = new BitSet();
+  private final @Nullable TimestampUnit statedUnit;
 
   /** Throws {@link IllegalArgumentException} with the reason if {@code view} cannot be imported. */
   public ImportedRowParser(ViewPlan view, SourcePlan source) {
     this.view = view;
     keyCodec = new KeyCodec(view);
     columns = ImportedColumns.listColumns(view);
+    statedUnit =
+        source.timestampUnit() == TimestampUnit.MILLISECONDS ? source.timestampUnit() : null;
     for (int index = 0; index < view.keyColumns().size(); index++) {
       names.add(findKeyName(view, index));
       requiredKeyColumns.set(
@@ -61,11 +68,41 @@ public final class ImportedRowParser {
   /** Throws {@link IllegalArgumentException} with the reason if {@code view} cannot be imported. */
   public static void checkView(ViewPlan view) {
     var unused = ImportedColumns.listColumns(view);
+    for (int index = 0; index < view.keyColumns().size(); index++) {
+      var unusedName = findKeyName(view, index);
+    }
   }
 
   /** Returns the names of the values that {@link #parseRow} takes. */
   public List<String> listColumnNames() {
     return List.copyOf(names);
+  }
+
+  /** Returns whether the value at {@code index} of {@link #listColumnNames} is a VARCHAR. */
+  public boolean isText(int index) {
+    int keyCount = view.keyColumns().size();
+    return ColumnType.VARCHAR
+        == (index < keyCount
+            ? view.keyColumns().get(index).type()
+            : columns.get(index - keyCount).type());
+  }
+
+  public boolean isRequiredKey(int index) {
+    return requiredKeyColumns.get(index);
+  }
+
+  /** Returns the first word of each count and sum that is a column, or else that of the version. */
+  public int[] listAdditiveWords() {
+    int[] words =
+        columns.stream()
+            .skip(1)
+            .filter(
+                column ->
+                    column.kind() == ImportedColumns.Kind.COUNT
+                        || column.kind() == ImportedColumns.Kind.SUM)
+            .mapToInt(ImportedColumns.Column::word)
+            .toArray();
+    return words.length > 0 ? words : new int[] {RowLayout.VERSION};
   }
 
   /**
@@ -96,14 +133,14 @@ public final class ImportedRowParser {
             Blobs.createBlobs(view.layout().getBlobCount()));
     int keyCount = view.keyColumns().size();
     for (int index = 0; index < columns.size(); index++) {
-      String text = values[keyCount + index];
+      String text = normalizeText(columns.get(index).type(), values[keyCount + index]);
       try {
         storeValue(index, text, permitsDecimalComma, row);
       } catch (IllegalArgumentException invalid) {
         throw new IllegalArgumentException(
             "%s is %s, %s"
                 .formatted(
-                    columns.get(index).name(),
+                    findStatedName(keyCount + index, values),
                     text == null ? "NULL" : "'%.64s'".formatted(text),
                     invalid.getMessage()),
             invalid);
@@ -112,14 +149,26 @@ public final class ImportedRowParser {
     return row;
   }
 
+  /** A file can lack the column at {@code index}, so an error names a substitute with its value. */
+  private String findStatedName(int index, @Nullable String[] values) {
+    int substitute = listSubstitutes().getOrDefault(index, index);
+    return names.get(Objects.equals(values[index], values[substitute]) ? substitute : index);
+  }
+
   private byte[] parseKey(@Nullable String[] values) {
     List<@Nullable String> texts = new ArrayList<>(view.keyColumns().size());
     for (int index = 0; index < view.keyColumns().size(); index++) {
-      if (values[index] == null && requiredKeyColumns.get(index)) {
+      ColumnType type = view.keyColumns().get(index).type();
+      String text = normalizeText(type, values[index]);
+      if (text == null && requiredKeyColumns.get(index)) {
         throw new IllegalArgumentException(
             names.get(index) + " is NULL, but that key column is NOT NULL");
       }
-      texts.add(normalizeText(view.keyColumns().get(index).type(), values[index]));
+      if (text != null && type == ColumnType.TIMESTAMP && isAmbiguousTime(text)) {
+        throw new IllegalArgumentException(
+            "%s is '%.64s', %s".formatted(names.get(index), text, AMBIGUOUS_TIME));
+      }
+      texts.add(text);
     }
     byte[] key = keyCodec.encodeKey(texts);
     WindowPlan window = view.window();
@@ -234,21 +283,38 @@ public final class ImportedRowParser {
     }
   }
 
-  private static long parseNumber(
+  /** Returns whether {@code text} is a whole number that is not clearly epoch milliseconds. */
+  private boolean isAmbiguousTime(String text) {
+    Value value = new Value();
+    value.setText(text);
+    if (!JsonText.parseInteger(value)) {
+      return false;
+    }
+    long number = value.number;
+    TimestampUnit detectedUnit = EpochNumbers.detectUnit(number);
+    if (detectedUnit != null) {
+      return detectedUnit != TimestampUnit.MILLISECONDS;
+    }
+    return new EpochReader().readTime(value, statedUnit, /* isString= */ false) != null
+        || value.number != number;
+  }
+
+  private long parseNumber(
       ImportedColumns.Column column, String text, boolean permitsDecimalComma) {
     if (column.type() == ColumnType.BIGINT || column.type() == ColumnType.DECIMAL) {
       return toLong(ImportedNumbers.parseUnscaled(text, column.scale(), permitsDecimalComma));
     }
-    String normalized = Objects.requireNonNull(normalizeText(column.type(), text));
+    if (column.type() == ColumnType.TIMESTAMP && isAmbiguousTime(text)) {
+      throw new IllegalArgumentException(AMBIGUOUS_TIME);
+    }
     Value value = new Value();
-    value.setText(normalized);
+    value.setText(text);
     if (column.type() == ColumnType.TIMESTAMP
         && (JsonText.parseInteger(value) || TimestampParser.parseTimestamp(value))) {
       return value.number;
     }
-    if (column.type() == ColumnType.BOOLEAN
-        && (normalized.equals("true") || normalized.equals("false"))) {
-      return normalized.equals("true") ? 1 : 0;
+    if (column.type() == ColumnType.BOOLEAN && (text.equals("true") || text.equals("false"))) {
+      return text.equals("true") ? 1 : 0;
     }
     throw new IllegalArgumentException(
         column.type() == ColumnType.BOOLEAN
@@ -259,6 +325,9 @@ public final class ImportedRowParser {
   private static @Nullable String normalizeText(ColumnType type, @Nullable String text) {
     if (text == null || type == ColumnType.VARCHAR) {
       return text;
+    }
+    if (text.isBlank()) {
+      return null;
     }
     return type == ColumnType.BOOLEAN ? text.strip().toLowerCase(Locale.ROOT) : text.strip();
   }
@@ -278,10 +347,17 @@ public final class ImportedRowParser {
   }
 
   private static String findKeyName(ViewPlan view, int keyIndex) {
-    return view.outputColumns().stream()
-        .filter(column -> column instanceof OutputColumn.Key key && key.index() == keyIndex)
-        .map(OutputColumn::name)
-        .findFirst()
-        .orElse(view.keyColumns().get(keyIndex).name());
+    for (OutputColumn output : view.outputColumns()) {
+      if (output instanceof OutputColumn.Key key && key.index() == keyIndex) {
+        return output.name();
+      }
+    }
+    String name = view.keyColumns().get(keyIndex).name();
+    if (view.outputColumns().stream().map(OutputColumn::name).anyMatch(name::equalsIgnoreCase)) {
+      throw new IllegalArgumentException(
+          "cannot import view %s, because its column %s is not the grouping column of that name; group by that column's expression, or select the grouping column under another name"
+              .formatted(view.name(), name));
+    }
+    return name;
   }
 }

@@ -1,6 +1,7 @@
 package dev.braid.server.imports;
 
 import dev.braid.core.record.ImportedRowParser;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches the names in a file with the columns that an import needs. */
 final class ColumnNames {
-  private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+  /** Replaces invalid bytes. Valid text has this surrogate only as the second of a pair. */
+  static final char REPLACEMENT_CHARACTER = '\uDFFF';
 
   private final List<String> names;
   private final Map<Integer, Integer> substitutes;
@@ -27,9 +29,10 @@ final class ColumnNames {
     }
   }
 
-  /** The decoder puts this character in place of bytes that are not UTF-8. */
   static void checkEncoding(@Nullable String text) {
-    if (text != null && text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+    if (text != null
+        && text.indexOf(REPLACEMENT_CHARACTER) >= 0
+        && !StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("the text is not UTF-8; save the file as UTF-8");
     }
   }

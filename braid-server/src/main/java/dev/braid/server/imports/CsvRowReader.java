@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import dev.braid.core.record.ImportedRowParser;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
@@ -31,7 +33,11 @@ final class CsvRowReader implements RowReader {
   private record Header(char separator, int recordIndex, long matchCount) {}
 
   private record CsvRow(
-      long lineNumber, List<@Nullable String> cells, int headerSize, int[] positions)
+      long lineNumber,
+      List<@Nullable String> cells,
+      int headerSize,
+      int[] positions,
+      CsvCellCheck cellCheck)
       implements Row {
     @Override
     public long measureText() {
@@ -50,6 +56,7 @@ final class CsvRowReader implements RowReader {
         throw new IllegalArgumentException(
             "the row has %d cells, but the header has %d".formatted(cells.size(), headerSize));
       }
+      cellCheck.checkCells(cells);
       @Nullable String[] values = new String[positions.length];
       for (int index = 0; index < values.length; index++) {
         values[index] = cells.get(positions[index]);
@@ -92,13 +99,37 @@ final class CsvRowReader implements RowReader {
     }
   }
 
+  /** Remembers the last character that is not a space. */
+  private static final class TrackingReader extends FilterReader {
+    private char lastCharacter;
+
+    TrackingReader(Reader text) {
+      super(text);
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int count = super.read(buffer, offset, length);
+      int index = offset + count - 1;
+      while (index >= offset && buffer[index] == ' ') {
+        index--;
+      }
+      lastCharacter = index >= offset ? buffer[index] : lastCharacter;
+      return count;
+    }
+  }
+
+  private final TrackingReader text;
+  private final CsvCellCheck cellCheck;
   private final Records records;
   private final char separator;
   private final int headerSize;
   private final int[] positions;
 
   /** {@code start} is the first part of {@code text}. */
-  CsvRowReader(Reader text, String start, ColumnNames columns) throws IOException {
+  CsvRowReader(Reader input, String start, ColumnNames columns, ImportedRowParser parser)
+      throws IOException {
+    text = new TrackingReader(input);
     Header header = findHeader(start, columns);
     separator = header.separator();
     records = new Records(text, separator);
@@ -122,14 +153,21 @@ final class CsvRowReader implements RowReader {
       throw new MalformedFileException(
           records.lineNumber, "in the CSV header: " + mismatch.getMessage());
     }
+    cellCheck = new CsvCellCheck(parser, names, positions, separator);
   }
 
   @Override
   public @Nullable Row readRow() throws IOException {
     for (List<@Nullable String> cells; (cells = records.readRecord()) != null; ) {
       if (!isBlank(cells)) {
-        return new CsvRow(records.lineNumber, cells, headerSize, positions);
+        return new CsvRow(records.lineNumber, cells, headerSize, positions, cellCheck);
       }
+    }
+    // Without this check, a file that is cut within its last cell would give a lower number.
+    if (text.lastCharacter != '\n' && text.lastCharacter != '\r') {
+      throw new MalformedFileException(
+          records.lineNumber - 1,
+          "the last line has no line break, so the file may be cut short; if it is complete, append a line break");
     }
     return null;
   }
@@ -137,6 +175,11 @@ final class CsvRowReader implements RowReader {
   @Override
   public boolean permitsDecimalComma() {
     return separator != ',';
+  }
+
+  @Override
+  public boolean canHaveTotalRow() {
+    return true;
   }
 
   /** Returns the separator and the first record with which the most columns are found. */

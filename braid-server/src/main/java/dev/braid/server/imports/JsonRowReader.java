@@ -83,6 +83,11 @@ final class JsonRowReader implements RowReader {
     return false;
   }
 
+  @Override
+  public boolean canHaveTotalRow() {
+    return false;
+  }
+
   /** Unlike {@link BufferedReader#readLine}, this bounds the memory of a line. */
   private @Nullable String readLine() throws IOException {
     lineNumber++;

@@ -6,6 +6,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ interface RowReader {
 
   boolean permitsDecimalComma();
 
+  /** Returns whether a spreadsheet can have appended a row of totals to a file of this format. */
+  boolean canHaveTotalRow();
+
   /** Chooses the format by the content, because {@code input} may be a pipe. */
   static RowReader openReader(InputStream input, ImportedRowParser parser) throws IOException {
     BufferedInputStream bytes = new BufferedInputStream(input, 1 << 16);
@@ -54,7 +58,11 @@ interface RowReader {
     BufferedReader text =
         new BufferedReader(
             new InputStreamReader(
-                bytes, isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8),
+                bytes,
+                (isUtf16 ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8)
+                    .newDecoder()
+                    .onMalformedInput(CodingErrorAction.REPLACE)
+                    .replaceWith(String.valueOf(ColumnNames.REPLACEMENT_CHARACTER))),
             1 << 16);
     text.mark(1);
     if (text.read() != '\uFEFF') {
@@ -74,6 +82,6 @@ interface RowReader {
     // A JSON array is refused as JSON, with a clearer message than as CSV.
     return start.matches("(?s)\\s*(\\[\\s*)?\\{.*")
         ? new JsonRowReader(text, columns)
-        : new CsvRowReader(text, start, columns);
+        : new CsvRowReader(text, start, columns, parser);
   }
 }

@@ -7,6 +7,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.record.ImportedRow;
 import dev.braid.core.record.ImportedRowParser;
+import dev.braid.core.record.KeyCodec;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.transfer.ImportedBase;
 import dev.braid.state.format.ObjectName;
@@ -44,6 +45,7 @@ public final class ViewImport {
   private final Consumer<Supplier<String>> onProgress;
   private final ImportedRowParser parser;
   private final RowErrors errors;
+  private final TotalRowCheck totalRowCheck;
   private final int threadCount;
   private final AtomicLong rowCount = new AtomicLong();
   private boolean isAtEnd;
@@ -62,6 +64,7 @@ public final class ViewImport {
     this.onProgress = onProgress;
     parser = new ImportedRowParser(job.plan().views().get(view), job.plan().source());
     errors = new RowErrors(fileName);
+    totalRowCheck = new TotalRowCheck(parser.listAdditiveWords());
   }
 
   public long getRowCount() {
@@ -86,6 +89,10 @@ public final class ViewImport {
           threadCount,
           buffer -> sortRows(reader, buffer));
       errors.checkEmpty();
+      if (reader.canHaveTotalRow()) {
+        totalRowCheck.reportTotalRow(new KeyCodec(job.plan().views().get(view)), errors);
+        errors.checkEmpty();
+      }
       ParallelActions.runActions(
           IntStream.range(0, ownerCount)
               .mapToObj(index -> new TaskId(TaskKind.AGGREGATE, view, index))
@@ -109,6 +116,7 @@ public final class ViewImport {
     KeyRouter router = new KeyRouter(job);
     OwnedRowLayout layout = OwnedRowLayout.of(job.plan(), view);
     ByteWriter entry = new ByteWriter();
+    TotalRowCheck threadRows = new TotalRowCheck(parser.listAdditiveWords());
     try {
       for (List<RowReader.Row> batch = readBatch(reader);
           !batch.isEmpty();
@@ -116,6 +124,7 @@ public final class ViewImport {
         for (RowReader.Row text : batch) {
           ImportedRow row = parseRow(text, reader.permitsDecimalComma());
           if (row != null) {
+            threadRows.addRow(text.lineNumber(), row);
             byte[] key = row.key();
             entry.clear();
             SortedRunWriter.encodeEntry(layout, key, row.words(), row.blobs(), entry);
@@ -130,6 +139,9 @@ public final class ViewImport {
         onProgress.accept(() -> "Reading %s: %d rows".formatted(fileName, totalCount));
       }
       buffer.writeChunk();
+      synchronized (totalRowCheck) {
+        totalRowCheck.addRows(threadRows);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

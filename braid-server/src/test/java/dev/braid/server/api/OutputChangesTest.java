@@ -117,10 +117,10 @@ class OutputChangesTest {
         createJob()
             .withOrigin(
                 JobOrigin.ofImport(List.of(0)).withOutcome(JobOrigin.State.STARTED, List.of()));
-    assertThat(updateJob(imported, "SUM(n) / COUNT(*)").plan().views().get(0).outputColumns())
+    assertThat(updateJob(imported, "SUM(n) / 100.0").plan().views().get(0).outputColumns())
         .hasSize(3);
     assertThat(updateJob(imported, "AVG(n + 1)").listIncompleteSwitches()).hasSize(1);
-    for (String expression : List.of("AVG(n)", "COUNT(n)")) {
+    for (String expression : List.of("AVG(n)", "COUNT(n)", "COUNT(*)", "SUM(n) / COUNT(*)")) {
       assertThatThrownBy(() -> updateJob(imported, expression))
           .hasMessageContaining("column 'x' needs a COUNT that the imported rows");
     }

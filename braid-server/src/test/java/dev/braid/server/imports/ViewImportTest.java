@@ -45,7 +45,7 @@ class ViewImportTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "k,clicks,total,version\né,1,-5,2\n\"a,\"\"b\",0,1200,3",
+        "k,clicks,total,version\né,1,-5,2\n\"a,\"\"b\",0,1200,3\n",
         "\uFEFFVersion; K ;note;CLICKS;total;;\r\n2;é;x;1;-5;;\r\n;;;;;;\r\n3;\"a,\"\"b\";\"two\r\nlines\";0;1200,00;;\r\n\r\n",
         "Totals of 2026\n\nk\tclicks\ttotal\tversion\né\t 1 \t-5.0\t2\n\"a,\"\"b\"\t\"0\"\t+1200\t3\n",
         "k,clicks,total,version\ré,1,-5,2\r\"a,\"\"b\",0,1200,3\r",
@@ -150,8 +150,9 @@ class ViewImportTest {
         .singleElement()
         .asString()
         .contains("\"window_start\":3600000", "\"c\":4");
-    assertThatThrownBy(() -> importRows(view, "k,window_start,c\na,3600,4\n"))
-        .hasMessageContaining("window_start is '3600', but no window of view v starts then");
+    assertThatThrownBy(() -> importRows(view, "k,window_start,c\na,1799238000123,4\n"))
+        .hasMessageContaining(
+            "window_start is '1799238000123', but no window of view v starts then");
   }
 
   @ParameterizedTest
@@ -180,6 +181,72 @@ class ViewImportTest {
         .singleElement()
         .asString()
         .contains("\"x\":4.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      k, COALESCE(SUM(n), 0) AS t, SUM(n) / 100.0 AS x | column x depends on a COUNT
+      k, SUM(n) AS t, SUM(n) / COUNT(*) AS x           | column x depends on a COUNT
+      k, SUM(LENGTH(k)) AS t, AVG(LENGTH(k)) AS x      | column x depends on a COUNT
+      UPPER(k) AS K, COUNT(*) AS c                     | column k is not the grouping column
+      """)
+  void viewWhoseFileWouldMisleadIsRefused(String columns, String expectedReason) {
+    assertThatThrownBy(() -> importRows("SELECT " + columns + " FROM s GROUP BY k", ""))
+        .hasMessageContaining(expectedReason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"20270106", "1799193600", "1799193600000000", "46393", "2027010612"})
+  void numberThatIsNoClearTimeIsRefused(String time) {
+    String view = "SELECT ts, MIN(ts) AS low FROM s GROUP BY ts";
+    assertThatThrownBy(
+            () ->
+                importRows(
+                    view,
+                    "ts,low,version\n%s,2027-01-06,1\n2027-01-06,%s,1\n".formatted(time, time)))
+        .hasMessageContainingAll(
+            "rows:2: ts is '%s', which may not be epoch milliseconds".formatted(time),
+            "rows:3: low is '%s', which may not be epoch milliseconds".formatted(time));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      name,c/a,5/b,12                | rows:3: the last line has no line break
+      name,c/a,5/b,7/Grand Total,12/ | rows:4: each count and sum of the row equals
+      name,c/,12/a,5/b,7/            | rows:2: each count and sum of the row equals
+      name,c/a,1/b,1/c,1/d,1/e,1/f,5/| rows:7: each count and sum of the row equals
+      name,c/\\N,1/                   | rows:2: name is '\\N', which may be text or NULL
+      name,c/NULL,1/                 | rows:2: name is 'NULL', which may be text or NULL
+      c, name/1, Lisbon/             | rows:2: name is ' Lisbon', whose spaces may be padding
+      name\tc/"a\t1/b"\t2/           | rows:2: a quote in this row is closed only in a later row
+      name,c/a,x/                    | rows:2: c is 'x'
+      """)
+  void ambiguousCsvIsRefused(String lines, String expectedMessage) {
+    assertThatThrownBy(
+            () ->
+                importRows(
+                    "SELECT name, COUNT(*) AS c FROM s GROUP BY name", lines.replace('/', '\n')))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rowsThatOnlyResembleAMistakeAreImported() throws Exception {
+    String view = "SELECT k, COUNT(*) AS c, MAX(n) AS m FROM s GROUP BY k";
+    assertThat(importRows(view, "k,c,m\nNULL,10,\"\"\n\uFFFD,20,\n c,30,1\n "))
+        .containsExactlyInAnyOrder(
+            "\"k\":\"NULL\",\"c\":10,\"m\":null,\"version\":10",
+            "\"k\":\"\uFFFD\",\"c\":20,\"m\":null,\"version\":20",
+            "\"k\":\" c\",\"c\":30,\"m\":1,\"version\":30");
+    assertThat(importRows(view, "{\"k\":\"a\",\"c\":1,\"m\":1}\n{\"k\":\"total\",\"c\":1,\"m\":1}"))
+        .hasSize(2);
   }
 
   @Test

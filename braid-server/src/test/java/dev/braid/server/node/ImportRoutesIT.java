@@ -77,13 +77,14 @@ class ImportRoutesIT {
               JOB, Map.of("sql", SQL.formatted("", 100) + addedView, "parameters", parameters)),
           409,
           "would lack the totals");
-      String updatedSql = SQL.formatted(", SUM(n) / COUNT(*) AS mean", 250);
+      String updatedSql = SQL.formatted(", SUM(n) / 5 AS fifth", 250);
       assertReply(
           client.put(JOB, Map.of("sql", updatedSql, "parameters", parameters)),
           200,
           "\"name\":\"j\"");
       TestCluster.waitUntilAsserted(
-          () -> assertReply(client.get(JOB + "/views/v/rows/a"), 200, "\"total\":100,\"mean\":20"));
+          () ->
+              assertReply(client.get(JOB + "/views/v/rows/a"), 200, "\"total\":100,\"fifth\":20"));
       assertThat(client.get(JOB + "/definition").parseJson().path("sql").asText())
           .isEqualTo(updatedSql);
     }
