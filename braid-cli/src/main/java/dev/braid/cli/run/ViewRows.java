@@ -10,6 +10,7 @@ import dev.braid.core.read.ReadResult;
 import dev.braid.core.record.RowFormatter;
 import dev.braid.state.table.BlobTable;
 import dev.braid.state.table.Blobs;
+import dev.braid.state.table.DistributedKey;
 import dev.braid.state.table.KeyHash;
 import dev.braid.state.table.RowTable;
 import java.util.Arrays;
@@ -44,22 +45,19 @@ final class ViewRows {
 
   /** Returns eight bytes of the key, padded with zeros, in an order that is that of the bytes. */
   long getKeyWord(int row, int wordIndex) {
-    int start = wordIndex * Long.BYTES;
+    int start = findEncodedKeyStart(row) + wordIndex * Long.BYTES;
     return Long.reverseBytes(
-        ByteWords.readPrefix(
-            table.getKeyArray(), table.getKeyOffset(row) + start, table.getKeyLength(row) - start));
+        ByteWords.readPrefix(table.getKeyArray(), start, getKeyEnd(row) - start));
   }
 
   int compareKeys(int row, ViewRows other, int otherRow) {
-    int start = table.getKeyOffset(row);
-    int otherStart = other.table.getKeyOffset(otherRow);
     return Arrays.compareUnsigned(
         table.getKeyArray(),
-        start,
-        start + table.getKeyLength(row),
+        findEncodedKeyStart(row),
+        getKeyEnd(row),
         other.table.getKeyArray(),
-        otherStart,
-        otherStart + other.table.getKeyLength(otherRow));
+        other.findEncodedKeyStart(otherRow),
+        other.getKeyEnd(otherRow));
   }
 
   void mergeDelta(byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
@@ -130,6 +128,15 @@ final class ViewRows {
     table.clear();
     blobTable.clear();
     sizeBytes = 0;
+  }
+
+  private int findEncodedKeyStart(int row) {
+    return DistributedKey.skipHeader(
+        table.getKeyArray(), table.getKeyOffset(row), table.getKeyLength(row));
+  }
+
+  private int getKeyEnd(int row) {
+    return table.getKeyOffset(row) + table.getKeyLength(row);
   }
 
   private byte[][] readBlobs(int row) {

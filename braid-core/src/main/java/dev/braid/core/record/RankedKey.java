@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.state.table.DistributedKey;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -31,6 +32,14 @@ public record RankedKey(byte[] key, @Nullable BigInteger score) implements Compa
   @Override
   public int compareTo(RankedKey other) {
     int order = SCORE_ORDER.compare(score, other.score);
-    return order != 0 ? order : Arrays.compareUnsigned(key, other.key);
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(
+            key,
+            DistributedKey.skipHeader(key, 0, key.length),
+            key.length,
+            other.key,
+            DistributedKey.skipHeader(other.key, 0, other.key.length),
+            other.key.length);
   }
 }

@@ -24,6 +24,11 @@ public final class DistributedKey {
     return length > HEADER_BYTES && key[offset] == MARKER;
   }
 
+  /** Returns the index at which the encoded key starts, which is after the header if any. */
+  public static int skipHeader(byte[] key, int offset, int length) {
+    return hasHeader(key, offset, length) ? offset + HEADER_BYTES : offset;
+  }
+
   /** Overwrites the first {@link #HEADER_BYTES} of {@code key}. */
   public static void writeHeader(byte[] key, int bucketCount, int prefixLength) {
     key[0] = MARKER;
