@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 final class LocalRun implements Closeable {
   private final JobPlan plan;
   private final List<ViewTotals> totals;
+  private final List<RankingPrinter> rankings;
   private final InputSummary summary;
   private final EpochUnitCheck epochUnits = new EpochUnitCheck();
 
@@ -28,13 +29,22 @@ final class LocalRun implements Closeable {
 
   private long nextChunkIndex;
 
-  /** Rows beyond {@code memoryBytes} go to temporary files. */
+  /** The views and the rankings each spill their rows beyond {@code memoryBytes}. */
   LocalRun(JobPlan plan, long memoryBytes) {
     this.plan = plan;
     summary = new InputSummary(plan.views().size());
     totals =
         plan.views().stream()
             .map(view -> new ViewTotals(view, memoryBytes / plan.views().size()))
+            .toList();
+    rankings =
+        plan.rankings().stream()
+            .map(
+                each ->
+                    new RankingPrinter(
+                        each,
+                        plan.views().get(plan.findViewIndex(each.view())),
+                        memoryBytes / plan.rankings().size()))
             .toList();
   }
 
@@ -66,15 +76,16 @@ final class LocalRun implements Closeable {
   }
 
   void printResults(PrintWriter output, PrintWriter errors) throws IOException {
-    List<RankingPrinter> rankings =
-        plan.rankings().stream()
-            .map(
-                each -> new RankingPrinter(each, plan.views().get(plan.findViewIndex(each.view()))))
-            .toList();
-    for (ViewTotals rows : totals) {
-      rows.printRows(output, rankings);
+    try {
+      for (ViewTotals rows : totals) {
+        rows.printRows(output, rankings);
+      }
+      for (RankingPrinter ranking : rankings) {
+        ranking.printRows(output);
+      }
+    } catch (UncheckedIOException spillFailure) {
+      throw spillFailure.getCause();
     }
-    rankings.forEach(ranking -> ranking.printRows(output));
     output.flush();
     summary.printReport(plan, errors);
   }
@@ -88,6 +99,9 @@ final class LocalRun implements Closeable {
   public void close() throws IOException {
     for (ViewTotals rows : totals) {
       rows.close();
+    }
+    for (RankingPrinter ranking : rankings) {
+      ranking.close();
     }
   }
 

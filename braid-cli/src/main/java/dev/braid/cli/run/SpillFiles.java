@@ -45,23 +45,30 @@ final class SpillFiles implements Closeable {
               .formatted(view.name(), MAX_FILE_COUNT));
     }
     try {
-      // On Linux this unlinks the file at once, so a killed process leaves none.
-      FileChannel file =
-          FileChannel.open(
-              Files.createTempFile("braid-run-", ".rows"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+      FileChannel file = openTemporaryFile();
       files.add(file);
       writeBlocks(
           sortedRows,
           new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file))));
     } catch (IOException e) {
-      throw new IOException(
-          "cannot spill the rows of view %s to java.io.tmpdir (%s): %s"
-              .formatted(view.name(), System.getProperty("java.io.tmpdir"), e),
-          e);
+      throw createSpillFailure(view.name(), e);
     }
+  }
+
+  /** On Linux this unlinks the file at once, so a killed process leaves none. */
+  static FileChannel openTemporaryFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("braid-run-", ".rows"),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  static IOException createSpillFailure(String viewName, IOException cause) {
+    return new IOException(
+        "cannot spill the rows of view %s to java.io.tmpdir (%s): %s"
+            .formatted(viewName, System.getProperty("java.io.tmpdir"), cause),
+        cause);
   }
 
   /** Passes on each key's merged row once, in the order of the keys. */

@@ -13,6 +13,9 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,9 +70,53 @@ class LocalRunTest {
         .contains("\"sum\":7");
   }
 
+  @Test
+  void rowsAndTiesOfADistributedViewAreInTheOrderOfTheEncodedKeys() throws Exception {
+    String views =
+        """
+        CREATE MATERIALIZED VIEW d DISTRIBUTED BY (k) AS SELECT k, n, COUNT(*) AS c FROM s GROUP BY k, n;
+        CREATE MATERIALIZED VIEW top AS SELECT * FROM d ORDER BY c DESC LIMIT 2;
+        """;
+    String input = "{\"k\":\"cy\",\"n\":1}\n{\"k\":\"anna\",\"n\":1}\n{\"k\":\"bo\",\"n\":1}\n";
+
+    assertThat(evaluateInput(JOB + views, input, Long.MAX_VALUE))
+        .map(line -> line.split("\"", -1)[3] + ":" + line.split("\"", -1)[7])
+        .endsWith("d:anna", "d:bo", "d:cy", "top:anna", "top:bo");
+  }
+
+  /** The smallest budget spills each ranked row, and the largest spills none. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 10_000, Long.MAX_VALUE})
+  void eachWindowHasItsFirstRowsWithAnyMemoryBudget(long memoryBytes) throws Exception {
+    String job =
+        """
+        CREATE SOURCE s (k VARCHAR, n BIGINT, ts TIMESTAMP) WITH (bootstrap_servers = 'kafka:1', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT k, SUM(n) AS total
+        FROM TUMBLE(s, ts, INTERVAL '1' SECOND) GROUP BY k, window_start;
+        CREATE MATERIALIZED VIEW top AS SELECT * FROM v ORDER BY total DESC LIMIT 3;
+        """;
+    String input =
+        IntStream.range(0, 400)
+            .mapToObj(
+                index ->
+                    "{\"k\":\"k%s\",\"n\":%s,\"ts\":%s}\n"
+                        .formatted(index * 7 % 20, index, 1_798_761_600_000L + index / 20 * 1_000))
+            .collect(Collectors.joining());
+
+    assertThat(evaluateInput(job, input, memoryBytes))
+        .filteredOn(line -> line.startsWith("{\"view\":\"top\""))
+        .map(line -> Integer.parseInt(line.replaceAll(".*\"total\":([0-9]+).*", "$1")))
+        .isEqualTo(IntStream.range(0, 60).mapToObj(row -> row / 3 * 20 + 19 - row % 3).toList());
+  }
+
   private static List<String> evaluateInput(String input, long memoryBytes) throws Exception {
+    return evaluateInput(JOB, input, memoryBytes);
+  }
+
+  private static List<String> evaluateInput(String job, String input, long memoryBytes)
+      throws Exception {
     StringWriter output = new StringWriter();
-    try (LocalRun run = new LocalRun(JobCompiler.compileJob(JOB, Map.of()), memoryBytes)) {
+    try (LocalRun run = new LocalRun(JobCompiler.compileJob(job, Map.of()), memoryBytes)) {
       byte[] bytes = input.getBytes(UTF_8);
       run.evaluateInput(new ChunkReader(new ByteArrayInputStream(bytes), byteCount -> {}), 3);
       run.printResults(new PrintWriter(output), new PrintWriter(new StringWriter()));
