@@ -31,6 +31,9 @@ public final class TopReader {
   /** Leaves time for one round trip to the owners, if the keys arrive just before the timeout. */
   private static final long MIN_ROW_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /** A key is in the list, in the query to its owner, in that query's packet and in the reply. */
+  private static final int KEY_COPY_COUNT = 4;
+
   private static final class PendingTop {
     final TopRequest request;
     final Consumer<TopResult> onResult;
@@ -87,6 +90,11 @@ public final class TopReader {
     int view = request.job().plan().findViewIndex(request.ranking().view());
     List<byte[]> keys =
         ranking.keys().stream().limit(request.rowCount()).map(RankedKey::key).toList();
+    long keyBytes = keys.stream().mapToLong(key -> key.length).sum();
+    if (!request.eviction().tryReserveBytes(KEY_COPY_COUNT * keyBytes)) {
+      read.onResult.accept(TopResult.ofFailure(TopResult.Status.UNAVAILABLE));
+      return;
+    }
     rowReader.accept(
         new ReadRequest(
             request.job().id(),
@@ -95,7 +103,7 @@ public final class TopReader {
             /* hasWindowSubsets= */ false,
             0,
             Math.max(MIN_ROW_TIMEOUT_NANOS, read.endNanos - clock.getNanos()),
-            request.isEvicted()::getAsBoolean),
+            request.eviction()),
         rows -> {
           BestRows sortedRows =
               new BestRows(
@@ -112,7 +120,7 @@ public final class TopReader {
     }
     for (long readId : reads.keySet().toLongArray()) {
       PendingTop read = reads.get(readId);
-      if (nowNanos >= read.endNanos || read.request.isEvicted().getAsBoolean()) {
+      if (nowNanos >= read.endNanos || read.request.eviction().isRequested()) {
         reads.remove(readId);
         read.onResult.accept(TopResult.ofFailure(TopResult.Status.UNAVAILABLE));
         continue;

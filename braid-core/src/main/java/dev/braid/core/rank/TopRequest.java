@@ -2,14 +2,14 @@ package dev.braid.core.rank;
 
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.RankingPlan;
-import java.util.function.BooleanSupplier;
+import dev.braid.core.read.ReadEviction;
 
 /**
  * A read of a ranking.
  *
  * @param windowStartMillis {@link #NO_WINDOW} if the ranked view has no windows
  * @param rowCount at most the ranking's limit
- * @param isEvicted ends the read before its timeout, within one retry interval
+ * @param eviction ends the read before its timeout, and has the reservation for its keys
  */
 public record TopRequest(
     JobTopology job,
@@ -17,6 +17,6 @@ public record TopRequest(
     long windowStartMillis,
     int rowCount,
     long timeoutNanos,
-    BooleanSupplier isEvicted) {
+    ReadEviction eviction) {
   public static final long NO_WINDOW = 0;
 }

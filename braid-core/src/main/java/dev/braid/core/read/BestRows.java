@@ -5,6 +5,7 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.RankedKey;
 import dev.braid.core.record.RowScorer;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -13,6 +14,7 @@ public final class BestRows {
   private final RowScorer scorer;
   private final int maxRowCount;
   private final NavigableMap<RankedKey, ReadResult> rows = new TreeMap<>();
+  private long sizeBytes;
 
   public BestRows(ViewPlan view, RowOrder order, int maxRowCount) {
     this.scorer = new RowScorer(view, order);
@@ -23,10 +25,22 @@ public final class BestRows {
     RankedKey entry = scorer.scoreRow(key, row.row(), row.blobs());
     if (rows.size() < maxRowCount || entry.compareTo(rows.lastKey()) < 0) {
       rows.put(entry, row);
+      sizeBytes += key.length + row.computeValueBytes();
     }
     if (rows.size() > maxRowCount) {
-      rows.pollLastEntry();
+      Map.Entry<RankedKey, ReadResult> worst = rows.pollLastEntry();
+      sizeBytes -= worst.getKey().key().length + worst.getValue().computeValueBytes();
     }
+  }
+
+  /** Returns the size of the kept keys and values. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void clearRows() {
+    rows.clear();
+    sizeBytes = 0;
   }
 
   /** Returns the keys, best first. */

@@ -203,6 +203,9 @@ final class PendingRead {
     if (sizeBytes <= SMALL_ROW_BYTES) {
       return true;
     }
+    if (largeRowBytes > 0 && largeRowBytes + sizeBytes > memory.getLimitBytes() / 2) {
+      request.eviction().markOversized();
+    }
     endsEarly |=
         largeRowBytes > 0 && memory.getUsedBytes() + sizeBytes > memory.getLimitBytes() / 2;
     if (!endsEarly) {

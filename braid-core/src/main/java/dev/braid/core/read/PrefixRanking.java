@@ -9,7 +9,6 @@ import dev.braid.state.RowPage;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Ranks the rows of one prefix, from all pages of its owners. It runs on one event loop. */
@@ -22,6 +21,7 @@ public final class PrefixRanking {
   private final int rowCount;
   private final BestRows bestRows;
   private int pendingOwnerCount;
+  private long reservedBytes;
 
   /** {@code selection} must have an order. */
   public PrefixRanking(
@@ -44,20 +44,16 @@ public final class PrefixRanking {
 
   /**
    * {@code onResult} runs once. Its argument is empty if any owner has not answered within the
-   * timeout, and can be {@link PageResult#EXPIRED}.
+   * timeout or {@code eviction} has no room for the rows, and can be {@link PageResult#EXPIRED}.
    */
   public void startRead(
-      long timeoutNanos, BooleanSupplier isEvicted, Consumer<Optional<PageResult>> onResult) {
+      long timeoutNanos, ReadEviction eviction, Consumer<Optional<PageResult>> onResult) {
     int[] owners = new KeyRouter(job).listPrefixOwners(selection.prefix());
     pendingOwnerCount = owners.length;
     long endNanos = clock.getNanos() + timeoutNanos;
     for (int owner : owners) {
       readPages(
-          new TaskId(TaskKind.AGGREGATE, view, owner),
-          RowPage.START,
-          endNanos,
-          isEvicted,
-          onResult);
+          new TaskId(TaskKind.AGGREGATE, view, owner), RowPage.START, endNanos, eviction, onResult);
     }
   }
 
@@ -65,7 +61,7 @@ public final class PrefixRanking {
       TaskId owner,
       long fromHash,
       long endNanos,
-      BooleanSupplier isEvicted,
+      ReadEviction eviction,
       Consumer<Optional<PageResult>> onResult) {
     pageReader.accept(
         new PageRequest(
@@ -75,23 +71,35 @@ public final class PrefixRanking {
             fromHash,
             rowCount,
             endNanos - clock.getNanos(),
-            isEvicted,
+            () -> pendingOwnerCount == 0 || eviction.isRequested(),
             selection),
         page -> {
           if (pendingOwnerCount == 0) {
             return;
           }
           if (page.isEmpty() || page.get().isExpired()) {
-            pendingOwnerCount = 0;
-            onResult.accept(page);
-            return;
-          }
-          bestRows.addPage(page.get());
-          if (page.get().endHash() != RowPage.END) {
-            readPages(owner, page.get().endHash(), endNanos, isEvicted, onResult);
+            failRead(page, onResult);
+          } else if (!tryAddPage(page.get(), eviction)) {
+            failRead(Optional.empty(), onResult);
+          } else if (page.get().endHash() != RowPage.END) {
+            readPages(owner, page.get().endHash(), endNanos, eviction, onResult);
           } else if (--pendingOwnerCount == 0) {
             onResult.accept(Optional.of(bestRows.buildPage(RowPage.END)));
           }
         });
+  }
+
+  private boolean tryAddPage(PageResult page, ReadEviction eviction) {
+    bestRows.addPage(page);
+    long addedBytes = Math.max(0, bestRows.getSizeBytes() - reservedBytes);
+    reservedBytes += addedBytes;
+    return eviction.tryReserveBytes(addedBytes);
+  }
+
+  /** The pending reads of other owners reference this object for one more retry interval. */
+  private void failRead(Optional<PageResult> result, Consumer<Optional<PageResult>> onResult) {
+    pendingOwnerCount = 0;
+    bestRows.clearRows();
+    onResult.accept(result);
   }
 }

@@ -10,4 +10,15 @@ public interface ReadEviction {
    * only queued, and its eviction would waste the work that was done for it.
    */
   default void setAllowed(boolean isAllowed) {}
+
+  /**
+   * Adds {@code byteCount} to the read's reservation until the read ends. If it returns false, the
+   * read must end without keeping those bytes.
+   */
+  default boolean tryReserveBytes(long byteCount) {
+    return true;
+  }
+
+  /** Reports that the read's own rows exceed the memory for reads, so a retry cannot succeed. */
+  default void markOversized() {}
 }

@@ -6,6 +6,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
+import dev.braid.core.read.ReadEviction;
 import dev.braid.core.read.RowSelection;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.server.http.HttpException;
@@ -18,7 +19,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,8 @@ final class ExportPage {
   private final CompletableFuture<Response> reply = new CompletableFuture<>();
   private ExportCursor cursor;
   private int rowCount;
-  private BooleanSupplier isEvicted = () -> false;
+  private ReadEviction readEviction = () -> false;
+  private long reservedJsonBytes;
 
   ExportPage(LocalTasks tasks, Request request, JobTopology job, int view, ViewCodec codec) {
     this(tasks, request, job, view, codec, null);
@@ -89,7 +90,7 @@ final class ExportPage {
             ? ReadLimiter.estimateHeapBytes(0, TARGET_REPLY_BYTES)
             : ReadLimiter.estimateHeapBytes(rowLimit, rowLimit * selection.prefix().length),
         eviction -> {
-          isEvicted = eviction::isDone;
+          readEviction = eviction;
           json.writeByte('{');
           codec.writeWindowBounds(selection == null ? null : selection.windowStartMillis(), json);
           ViewCodec.writeRaw("\"rows\":[", json);
@@ -108,7 +109,7 @@ final class ExportPage {
             cursor.hash(),
             rowLimit - rowCount,
             deadlineNanos - SystemClock.INSTANCE.getNanos(),
-            isEvicted,
+            readEviction::isRequested,
             selection);
     var unused =
         tasks
@@ -132,13 +133,24 @@ final class ExportPage {
     }
     page.ifPresent(this::writeRows);
     boolean isAtEnd = cursor.owner() == owners.length;
-    if (page.isPresent() && !isAtEnd && rowCount < rowLimit && json.size() < TARGET_REPLY_BYTES) {
+    if (page.isPresent()
+        && !isAtEnd
+        && rowCount < rowLimit
+        && json.size() < TARGET_REPLY_BYTES
+        && tryReserveJson()) {
       requestPage(deadlineNanos);
       return;
     }
     ViewCodec.writeRaw(
         "],\"next_cursor\":" + (isAtEnd ? "null" : '"' + cursor.formatCursor() + '"') + "}", json);
     reply.complete(Response.ofEncodedJson(HttpResponseStatus.OK, json.toByteArray()));
+  }
+
+  /** An export has reserved its largest reply. A prefix's list reserves its buffer as it grows. */
+  private boolean tryReserveJson() {
+    long addedBytes = json.getArray().length - reservedJsonBytes;
+    reservedJsonBytes += addedBytes;
+    return selection == null || readEviction.tryReserveBytes(addedBytes);
   }
 
   private static long hashKey(byte[] key) {

@@ -65,9 +65,8 @@ final class PrefixRead {
                   view,
                   selection,
                   rowCount)
-              .startRead(
-                  TimeUnit.MILLISECONDS.toNanos(timeoutMillis), eviction::isDone, result::complete);
-          return result.thenApply(this::formatReply);
+              .startRead(TimeUnit.MILLISECONDS.toNanos(timeoutMillis), eviction, result::complete);
+          return result.thenApply(rows -> formatReply(rows, eviction));
         });
   }
 
@@ -89,11 +88,10 @@ final class PrefixRead {
                 });
   }
 
-  private Response formatReply(Optional<PageResult> rows) {
+  private Response formatReply(Optional<PageResult> rows, ReadLimiter.Eviction eviction) {
     if (rows.isEmpty()) {
-      return HttpException.ofUnavailable(
-              "an owner of the prefix is recovering, or has not ranked its rows within timeout_ms")
-          .getResponse();
+      return eviction.formatFailure(
+          "an owner of the prefix is recovering or has not ranked its rows within timeout_ms, or too many reads are waiting on this node");
     }
     if (rows.get().isExpired()) {
       return RowRoutes.EXPIRED;

@@ -43,8 +43,13 @@ final class ReadLimiter {
   }
 
   /** Completes when its read is evicted. That is allowed unless the read reports otherwise. */
-  static final class Eviction extends CompletableFuture<Boolean> implements ReadEviction {
+  final class Eviction extends CompletableFuture<Boolean> implements ReadEviction {
+    private final long startNanos = nanoClock.getAsLong();
     private volatile boolean isAllowed = true;
+    private volatile boolean isOversized;
+
+    /** The read's reservation. Guarded by the limiter. */
+    private long cost;
 
     @Override
     public boolean isRequested() {
@@ -55,15 +60,35 @@ final class ReadLimiter {
     public void setAllowed(boolean isAllowedNow) {
       isAllowed = isAllowedNow;
     }
-  }
 
-  private record Reservation(long cost, long startNanos, Eviction eviction) {}
+    @Override
+    public boolean tryReserveBytes(long byteCount) {
+      List<Eviction> evicted = new ArrayList<>(0);
+      boolean hasRoom = byteCount <= 0 || tryGrowReservation(this, byteCount, evicted);
+      evicted.forEach(waiting -> waiting.complete(true));
+      return hasRoom;
+    }
+
+    @Override
+    public void markOversized() {
+      isOversized = true;
+    }
+
+    /** Returns the reply for a read that has ended without all its rows. */
+    Response formatFailure(String unavailableMessage) {
+      return (isOversized
+              ? HttpException.ofConflict(
+                  "the rows of this read exceed the worker's memory for reads; lower limit, or give the workers a larger heap")
+              : HttpException.ofUnavailable(unavailableMessage))
+          .getResponse();
+    }
+  }
 
   private final long maxCost;
   private final LongSupplier nanoClock;
 
   /** Oldest first. Guarded by {@code this}, like the sums. */
-  private final Set<Reservation> reservations = new LinkedHashSet<>();
+  private final Set<Eviction> reservations = new LinkedHashSet<>();
 
   private long totalCost;
   private long smallReadCost;
@@ -85,10 +110,10 @@ final class ReadLimiter {
 
   /** Starts {@code read}, or throws an {@link HttpException} if there is no room for it. */
   CompletableFuture<Response> runRead(long cost, Read read) {
-    Reservation reservation = new Reservation(cost, nanoClock.getAsLong(), new Eviction());
+    Eviction reservation = new Eviction();
     admitRead(cost, reservation);
     try {
-      return read.startRead(reservation.eviction())
+      return read.startRead(reservation)
           .whenComplete((response, failure) -> releaseReservation(reservation));
     } catch (RuntimeException failure) {
       releaseReservation(reservation);
@@ -96,44 +121,64 @@ final class ReadLimiter {
     }
   }
 
-  private void admitRead(long cost, @Nullable Reservation reservation) {
-    List<Reservation> evicted = new ArrayList<>(0);
+  private void admitRead(long cost, @Nullable Eviction reservation) {
+    List<Eviction> evicted = new ArrayList<>(0);
     boolean hasRoom = tryReserve(cost, reservation, evicted);
-    evicted.forEach(waiting -> waiting.eviction().complete(true));
+    evicted.forEach(waiting -> waiting.complete(true));
     if (!hasRoom) {
       throw HttpException.ofUnavailable("too many reads are waiting on this node");
     }
   }
 
   private synchronized boolean tryReserve(
-      long cost, @Nullable Reservation reservation, List<Reservation> evicted) {
-    if (totalCost >= maxCost) {
-      selectEvictedReads(evicted);
-    }
-    boolean hasRoom =
-        totalCost < maxCost || (isSmall(cost) && smallReadCost < maxCost / SMALL_SHARE_DIVISOR);
+      long cost, @Nullable Eviction reservation, List<Eviction> evicted) {
+    boolean hasRoom = makeRoom(cost, evicted);
     if (hasRoom && reservation != null) {
       reservations.add(reservation);
+      reservation.cost = cost;
       addCost(cost);
     }
     return hasRoom;
   }
 
-  private void selectEvictedReads(List<Reservation> evicted) {
+  private synchronized boolean tryGrowReservation(
+      Eviction reservation, long addedCost, List<Eviction> evicted) {
+    long cost = reservation.cost + addedCost;
+    if (cost > maxCost) {
+      reservation.markOversized();
+      return false;
+    }
+    if (!makeRoom(cost, evicted) || !reservations.contains(reservation)) {
+      return false;
+    }
+    addCost(-reservation.cost);
+    addCost(cost);
+    reservation.cost = cost;
+    return true;
+  }
+
+  private boolean makeRoom(long cost, List<Eviction> evicted) {
+    if (totalCost >= maxCost) {
+      selectEvictedReads(evicted);
+    }
+    return totalCost < maxCost || (isSmall(cost) && smallReadCost < maxCost / SMALL_SHARE_DIVISOR);
+  }
+
+  private void selectEvictedReads(List<Eviction> evicted) {
     long nowNanos = nanoClock.getAsLong();
     if (nowNanos < nextScanNanos) {
       return;
     }
     boolean hasSkippedRead = false;
-    Iterator<Reservation> waiting = reservations.iterator();
+    Iterator<Eviction> waiting = reservations.iterator();
     while (totalCost >= maxCost && waiting.hasNext()) {
-      Reservation oldest = waiting.next();
-      if (nowNanos - oldest.startNanos() < MIN_EVICTION_AGE_NANOS) {
+      Eviction oldest = waiting.next();
+      if (nowNanos - oldest.startNanos < MIN_EVICTION_AGE_NANOS) {
         break;
       }
-      if (oldest.eviction().isAllowed) {
+      if (oldest.isAllowed) {
         waiting.remove();
-        addCost(-oldest.cost());
+        addCost(-oldest.cost);
         evicted.add(oldest);
       } else {
         hasSkippedRead = true;
@@ -144,9 +189,9 @@ final class ReadLimiter {
     }
   }
 
-  private synchronized void releaseReservation(Reservation reservation) {
+  private synchronized void releaseReservation(Eviction reservation) {
     if (reservations.remove(reservation)) {
-      addCost(-reservation.cost());
+      addCost(-reservation.cost);
     }
   }
 

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One read of a ranking, on the request's event loop. */
 final class TopRead {
-  private static final int EXPECTED_KEY_BYTES = 64;
-
   private final Request request;
   private final JobTopology job;
   private final ViewCodec codec;
@@ -68,7 +66,7 @@ final class TopRead {
 
   CompletableFuture<Response> readRows(LocalTasks tasks, ReadLimiter limiter, long timeoutMillis) {
     return limiter.runRead(
-        ReadLimiter.estimateHeapBytes(rowCount, ranking.limit() * EXPECTED_KEY_BYTES),
+        ReadLimiter.estimateHeapBytes(rowCount, 0),
         eviction ->
             tasks
                 .readTop(
@@ -79,8 +77,8 @@ final class TopRead {
                         Objects.requireNonNullElse(windowStartMillis, TopRequest.NO_WINDOW),
                         rowCount,
                         TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
-                        eviction::isDone))
-                .thenApply(this::formatReply));
+                        eviction))
+                .thenApply(result -> formatReply(result, eviction)));
   }
 
   private static @Nullable RankingPlan findRanking(JobPlan plan, Request request) {
@@ -92,7 +90,7 @@ final class TopRead {
     return null;
   }
 
-  private Response formatReply(TopResult result) {
+  private Response formatReply(TopResult result, ReadLimiter.Eviction eviction) {
     return switch (result.status()) {
       case EXPIRED -> RowRoutes.EXPIRED;
       case OVERSIZED ->
@@ -101,9 +99,8 @@ final class TopRead {
                       .formatted(ranking.limit(), ranking.name(), TopResult.MAX_KEY_BYTES))
               .getResponse();
       case UNAVAILABLE ->
-          HttpException.ofUnavailable(
-                  "a ranked key is recovering, or a task has not reported its candidates yet")
-              .getResponse();
+          eviction.formatFailure(
+              "a ranked key is recovering, a task has not reported its candidates yet, or too many reads are waiting on this node");
       case OK -> {
         ByteWriter json = new ByteWriter();
         json.writeByte('{');

@@ -71,6 +71,32 @@ class ReadLimiterTest {
     assertThatThrownBy(() -> startRead(1)).hasMessageContaining("too many reads");
   }
 
+  @Test
+  void grownReservationsEvictTheOldestReadAndAreReleased() {
+    assertThat(List.of(startRead(10), startRead(10))).noneMatch(CompletableFuture::isDone);
+    assertThat(evictions).allMatch(eviction -> eviction.tryReserveBytes(600));
+    assertThatThrownBy(() -> startRead(10)).hasMessageContaining("too many reads");
+    assertThat(evictions.get(1).tryReserveBytes(100)).isFalse();
+    assertThat(evictions.get(1).formatFailure("").status().code()).isEqualTo(503);
+    nowNanos += ReadLimiter.MIN_EVICTION_AGE_NANOS;
+
+    assertThat(evictions.get(1).tryReserveBytes(100)).isTrue();
+
+    assertThat(evictions).map(CompletableFuture::isDone).containsExactly(true, false);
+    assertThat(evictions.get(0).tryReserveBytes(1)).isFalse();
+    reply.complete(Response.ofText(""));
+    assertThat(startRead(999)).isCompleted();
+  }
+
+  @Test
+  void readThatAloneExceedsTheLimitGetsAConflict() {
+    assertThat(startRead(10)).isNotDone();
+
+    assertThat(evictions.get(0).tryReserveBytes(1_000)).isFalse();
+
+    assertThat(evictions.get(0).formatFailure("").status().code()).isEqualTo(409);
+  }
+
   private CompletableFuture<Response> startRead(long cost) {
     return limiter.runRead(
         cost,

@@ -11,8 +11,10 @@ import dev.braid.core.plan.RowOrder;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PrefixRanking;
+import dev.braid.core.read.ReadEviction;
 import dev.braid.core.read.RowSelection;
 import dev.braid.core.record.KeyCodec;
+import dev.braid.core.record.RankedKey;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.cluster.WorkerLoop;
 import dev.braid.state.RowPage;
@@ -26,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,31 @@ class PrefixScheduleTest {
     job.simulation.runFor(100 * MILLISECOND);
     assertThat(rankItems("s1")).isNull();
     waitUntilExact("s1");
+  }
+
+  @Test
+  void tiesAreInTheOrderOfTheEncodedKeysForPrefixesOfAnyLength() {
+    job = new SalesJob(ITEMS);
+    KeyCodec codec = new KeyCodec(job.simulation.getTopology().plan().views().get(0));
+
+    assertThat(
+            Stream.of("cy", "anna", "bo")
+                .map(seller -> new RankedKey(codec.encodeKey(List.of(seller, "i")), null))
+                .sorted()
+                .map(ranked -> codec.decodeKey(ranked.key()).get(0)))
+        .containsExactly("anna", "bo", "cy");
+  }
+
+  @Test
+  void rankedReadReservesItsRowsAndFailsWithoutRoomForThem() {
+    job = new SalesJob(ITEMS);
+    for (int item = 0; item < 30; item++) {
+      job.appendSale("s1", item + "x".repeat(8_000), item);
+    }
+    waitUntilExact("s1");
+
+    assertThat(rankItems("s1", new LimitedReservation(90_000))).hasSize(10);
+    assertThat(rankItems("s1", new LimitedReservation(70_000))).isNull();
   }
 
   @ParameterizedTest
@@ -163,6 +191,10 @@ class PrefixScheduleTest {
 
   /** Returns null if an owner does not answer. */
   private List<Map.Entry<String, Long>> rankItems(String seller) {
+    return rankItems(seller, () -> false);
+  }
+
+  private List<Map.Entry<String, Long>> rankItems(String seller, ReadEviction eviction) {
     RowSelection selection = new RowSelection(encodePrefix(seller), null, ORDER);
     WorkerLoop loop = job.simulation.getClient().drawLoop();
     List<Optional<PageResult>> results = new ArrayList<>();
@@ -174,7 +206,7 @@ class PrefixScheduleTest {
             0,
             selection,
             10);
-    loop.callHost(host -> ranking.startRead(SECOND, () -> false, results::add));
+    loop.callHost(host -> ranking.startRead(SECOND, eviction, results::add));
     job.simulation.runUntil("the ranking completes", () -> !results.isEmpty());
     return results.get(0).map(page -> job.decodeRows(page.keys(), page.rows(), 1)).orElse(null);
   }

@@ -10,6 +10,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.rank.TopRequest;
 import dev.braid.core.rank.TopResult;
+import dev.braid.core.read.ReadEviction;
 import dev.braid.simulation.workload.WindowShape;
 import dev.braid.state.store.StoreSettings;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Rankings with refunds, a hot key, windows and faults, against sums of the input. */
 class RankingScheduleTest {
   private static final int LIMIT = 10;
+  private static final String LONG_TEXT = "x".repeat(16_000);
   private static final String RANKING =
       "CREATE MATERIALIZED VIEW top AS SELECT * FROM sellers ORDER BY revenue DESC LIMIT 10;";
   private static final String SELLERS =
@@ -148,6 +150,35 @@ class RankingScheduleTest {
     queryCount.set(0);
     job.simulation.runFor(2 * SECOND);
     assertThat(queryCount).hasValue(0);
+  }
+
+  @Test
+  void readReservesItsKeysAndFailsWithoutRoomForThem() {
+    startJob(0);
+    IntStream.range(0, LIMIT).forEach(seller -> job.appendSale(seller + LONG_TEXT, "item", seller));
+    waitUntilExact();
+
+    assertThat(readTop(TopRequest.NO_WINDOW, LIMIT, new LimitedReservation(100_000)).status())
+        .isEqualTo(TopResult.Status.UNAVAILABLE);
+    assertThat(readTop(TopRequest.NO_WINDOW, 1, new LimitedReservation(100_000)).keys()).hasSize(1);
+  }
+
+  @Test
+  void readWhoseRowsExceedHalfOfTheAreaIsOversized() {
+    job =
+        new SalesJob(
+            SELLERS.replace(" FROM", ", MAX(item) AS item FROM")
+                + RANKING.replace("LIMIT 10", "LIMIT 200"),
+            options -> options.heapBytes = 64 << 20);
+    IntStream.range(0, 200).forEach(seller -> job.appendSale("s" + seller, LONG_TEXT, seller));
+    job.simulation.runFor(3 * SECOND);
+    waitUntilExact();
+    LimitedReservation reservation = new LimitedReservation(Long.MAX_VALUE);
+
+    assertThat(readTop(TopRequest.NO_WINDOW, 200, reservation).status())
+        .isEqualTo(TopResult.Status.UNAVAILABLE);
+
+    assertThat(reservation.isOversized()).isTrue();
   }
 
   @Test
@@ -294,15 +325,19 @@ class RankingScheduleTest {
   }
 
   private TopResult readTop(long windowStartMillis) {
+    return readTop(windowStartMillis, LIMIT, () -> false);
+  }
+
+  private TopResult readTop(long windowStartMillis, int rowCount, ReadEviction eviction) {
     JobTopology topology = job.simulation.getTopology();
     TopRequest request =
         new TopRequest(
             topology,
             topology.plan().rankings().get(0),
             windowStartMillis,
-            LIMIT,
+            rowCount,
             200 * MILLISECOND,
-            () -> false);
+            eviction);
     return job.runRead((host, onResult) -> host.readTop(request, onResult));
   }
 }

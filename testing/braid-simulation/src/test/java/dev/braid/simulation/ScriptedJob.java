@@ -100,6 +100,9 @@ final class ScriptedJob {
     /** With windows, the owner, sink and partial tasks are those of the key in this one. */
     long windowStartMillis;
 
+    /** The heap that each worker divides as in production, or zero for {@link #store}'s budget. */
+    long heapBytes;
+
     long storeLatencyNanos = 5 * MILLISECOND;
     CoordinatorSettings coordinator = CoordinatorSettings.DEFAULT;
     StoreSettings store = new StoreSettings(64 << 20, 2048, 128, 100 * MILLISECOND);
@@ -493,7 +496,8 @@ final class ScriptedJob {
                 options.maxHotSetCount,
                 options.maxDirectReadWorkerCount),
             options.store.withBackupInterval(options.backupIntervalNanos),
-            options.bufferBudgetBytes);
+            options.bufferBudgetBytes,
+            options.heapBytes);
     JobShape job =
         new JobShape(
             options.viewCount,
