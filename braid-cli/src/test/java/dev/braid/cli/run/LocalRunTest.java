@@ -100,7 +100,7 @@ class LocalRunTest {
             .mapToObj(
                 index ->
                     "{\"k\":\"k%s\",\"n\":%s,\"ts\":%s}\n"
-                        .formatted(index * 7 % 20, index, 1_798_761_600_000L + index / 20 * 1_000))
+                        .formatted(index * 7 % 20, index, 1_798_761_600_000L + index / 20 * 1_000L))
             .collect(Collectors.joining());
 
     assertThat(evaluateInput(job, input, memoryBytes))

@@ -30,12 +30,12 @@ class RowPrinterIT {
     Files.write(
         directory.resolve("events.jsonl"),
         IntStream.range(0, rowCount)
-            .mapToObj(row -> "{\"k\":" + row + ",\"ts\":" + (1_798_761_600_000L + row * 10) + "}")
+            .mapToObj(row -> "{\"k\":" + row + ",\"ts\":" + (1_798_761_600_000L + row * 10L) + "}")
             .toList());
 
     Process process = startRun(directory, "-Xmx96m -XX:ActiveProcessorCount=2");
     try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
-      assertThat(output.lines().count()).isEqualTo(2 * rowCount);
+      assertThat(output.lines().count()).isEqualTo(2L * rowCount);
       assertThat(process.waitFor()).isZero();
     } finally {
       process.destroyForcibly();
