@@ -76,6 +76,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   private final RowReceiver owners;
 
   private final SnapshotFilter filter;
+  private final LookupQueue lookups;
   private final VersionCheck versionCheck;
   private final PublishedPositions inputPositions;
   private final PoolAccount memory;
@@ -136,13 +137,15 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
         RepairedResultWriter.openWriter(
             context.getServices().connectors(), topology, context.getId());
     this.checkedWriter = new CheckedResultWriter(writer);
+    this.lookups =
+        new LookupQueue(context, hasher, owners, this::addReadyFrame, this::handleScanFailure);
     this.filter =
         new SnapshotFilter(
             context,
             new TopicScan.Resources(
                 writer, disk, context.openMemoryAccount(MemoryArea.SINKS), hasher, scanStepCount),
             owners,
-            this::addReadyFrame,
+            lookups::addFrame,
             this::handleScanFailure);
     this.inputPositions = new PublishedPositions(context);
     this.versionCheck = new VersionCheck(context, writer, owners, scanStepCount, this);
@@ -232,7 +235,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     if (state == SinkState.IDLE) {
       deadline = Math.min(deadline, advanceSchedule(nowNanos));
     }
-    filter.closeUnusedScans(readyFrames);
+    lookups.maybeStartLookup(computeLookupBytes());
+    filter.closeUnusedScans(lookups.listUnencodedFrames(readyFrames));
     memory.setUsedBytes(computeUsedBytes());
     return deadline;
   }
@@ -660,7 +664,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     transitionTo(nextState);
     owners.suspend();
     filter.resetEdges(new long[0]);
-    filter.closeUnusedScans(readyFrames);
+    filter.closeUnusedScans(lookups.listUnencodedFrames(readyFrames));
   }
 
   /** A scan can meet a truncation. That stops a source, but a sink can write its rows again. */
@@ -672,7 +676,18 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   /** A batch counts twice, because the writer copies it into Kafka's format. */
   private long computeUsedBytes() {
     long byteCount = encoded == null ? reservedBytes : 2L * encoded.batch().getSizeBytes();
-    return byteCount + versionCheck.computeUsedBytes() + Arrays.stream(unconfirmedFrameBytes).sum();
+    return byteCount
+        + versionCheck.computeUsedBytes()
+        + Arrays.stream(unconfirmedFrameBytes).sum()
+        + computeLookupBytes();
+  }
+
+  private long computeLookupBytes() {
+    long byteCount = 0;
+    for (SinkFrame ready : readyFrames) {
+      byteCount += ready.getLookupBytes();
+    }
+    return byteCount;
   }
 
   private void confirmFrame(SinkFrame written) {

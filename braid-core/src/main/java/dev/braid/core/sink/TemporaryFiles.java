@@ -20,6 +20,7 @@ final class TemporaryFiles {
   private final String namePrefix;
   private final AtomicInteger fileCount = new AtomicInteger();
   private volatile @Nullable IOException failure;
+  private long readCount;
 
   TemporaryFiles(DiskCache disk, String namePrefix) {
     this.disk = disk;
@@ -43,8 +44,13 @@ final class TemporaryFiles {
     return file;
   }
 
+  long getReadCount() {
+    return readCount;
+  }
+
   byte[] readRange(int file, int offset, int length) {
     checkOpen();
+    readCount++;
     try {
       byte[] bytes = disk.read(namePrefix + file, offset, length);
       if (bytes == null || bytes.length < length) {

@@ -24,6 +24,9 @@ final class VersionRun {
   /** A {@link Cursor} reads this many entries at a time. */
   private static final int CURSOR_ENTRY_COUNT = 4 * BLOCK_ENTRY_COUNT;
 
+  /** From this many lookups for each file on, one read of a whole file is the cheaper way. */
+  private static final int MIN_DENSE_LOOKUP_COUNT = 8;
+
   private record RunFile(int number, int entryCount, VersionEntry first, long lastKeyHash) {}
 
   /** The verified blocks that hold the entries {@code [fromIndex, toIndex)} of a file. */
@@ -50,7 +53,7 @@ final class VersionRun {
   private final List<RunFile> files = new ArrayList<>();
   private final int level;
 
-  /** Owners send spilled rows in the order of their hashes, so lookups often repeat a block. */
+  /** A batch of lookups is in the order of its hashes, so they often repeat a block. */
   private @Nullable Blocks lastBlock;
 
   private VersionRun(TemporaryFiles disk, int level) {
@@ -63,24 +66,32 @@ final class VersionRun {
     return level;
   }
 
-  /** Returns the entry that has the same key as {@code key}, or null. */
-  @Nullable VersionEntry findEntry(VersionEntry key) {
-    Blocks block = loadBlock(key);
-    VersionEntry floor = block.readEntry(block.findEntryIndex(key));
+  /**
+   * Returns the entry that has the same key as {@code key}, or null. {@code key} is one of {@code
+   * batchSize} keys that are looked up in ascending order.
+   */
+  @Nullable VersionEntry findEntry(VersionEntry key, int batchSize) {
+    RunFile file = files.get(findFileIndex(key));
+    if (key.compareKeyTo(file.first()) < 0 || key.keyHash() > file.lastKeyHash()) {
+      return null;
+    }
+    if (lastBlock == null || lastBlock.locateKey(key) != 0) {
+      lastBlock =
+          batchSize >= MIN_DENSE_LOOKUP_COUNT * files.size()
+              ? readBlocks(file, 0, file.entryCount())
+              : findBlock(file, key);
+    }
+    VersionEntry floor = lastBlock.readEntry(lastBlock.findEntryIndex(key));
     return floor.compareKeyTo(key) == 0 ? floor : null;
+  }
+
+  void releaseBlocks() {
+    lastBlock = null;
   }
 
   /** Starts to read all entries. The cursor deletes each file that it has read. */
   Cursor consumeEntries() {
     return new Cursor();
-  }
-
-  /** Like {@link #findBlock}, but reuses the block of the previous lookup. */
-  private Blocks loadBlock(VersionEntry key) {
-    if (lastBlock == null || lastBlock.locateKey(key) != 0) {
-      lastBlock = findBlock(key);
-    }
-    return lastBlock;
   }
 
   private int findFileIndex(VersionEntry key) {
@@ -89,8 +100,7 @@ final class VersionRun {
   }
 
   /** Returns the block that has {@code key}, if any has. */
-  private Blocks findBlock(VersionEntry key) {
-    RunFile file = files.get(findFileIndex(key));
+  private Blocks findBlock(RunFile file, VersionEntry key) {
     double firstHash = (double) file.first().keyHash();
     double fraction =
         ((double) key.keyHash() - firstHash) / ((double) file.lastKeyHash() - firstHash);

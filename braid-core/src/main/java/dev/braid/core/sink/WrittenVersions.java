@@ -73,9 +73,22 @@ final class WrittenVersions {
     return !runs.isEmpty();
   }
 
+  long getReadCount() {
+    return disk.getReadCount();
+  }
+
   @Nullable VersionEntry findEntry(byte[] key, int offset, int length) {
-    VersionEntry hashedKey = hasher.createEntry(key, offset, length, 0, 0);
-    return runs.isEmpty() ? buffer.findEntry(hashedKey) : runs.get(0).findEntry(hashedKey);
+    return findEntry(hasher.createEntry(key, offset, length, 0, 0), 1);
+  }
+
+  /** {@code key} is one of {@code batchSize} keys that are looked up in ascending order. */
+  @Nullable VersionEntry findEntry(VersionEntry key, int batchSize) {
+    return runs.isEmpty() ? buffer.findEntry(key) : runs.get(0).findEntry(key, batchSize);
+  }
+
+  /** Frees what the last lookup has read from the disk. */
+  void releaseBlocks() {
+    runs.forEach(VersionRun::releaseBlocks);
   }
 
   private void flushBuffer() {

@@ -4,12 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.bytes.ByteReader;
+import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.channel.EntryCodec;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.state.store.DiskCache;
+import dev.braid.state.table.Blobs;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +63,39 @@ class WrittenVersionsTest {
     assertThat(entries.values().stream().mapToLong(content -> content.length).sum())
         .as("bytes that stay on the disk")
         .isLessThanOrEqualTo((VersionEntry.BYTES + 1L) * keyCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"80000, 11", "60, 120"})
+  void frameIsLookedUpInShortStepsWithFewReads(int rowCount, int maxReadCount) {
+    VersionHasher hasher = new VersionHasher(1);
+    WrittenVersions onDisk = new WrittenVersions(files, 8192, hasher);
+    IntStream.range(0, 80_000).forEach(key -> addRecord(onDisk, 2 * key, key));
+    prepareLookups(onDisk);
+    WrittenVersions later = new WrittenVersions(files, 8192, hasher);
+    addRecord(later, 2, -7);
+    RowLayout layout = new RowLayout(1, 0);
+    ByteWriter rows = new ByteWriter();
+    for (int key = 0; key < rowCount; key++) {
+      byte[] bytes = ("s-" + key).getBytes(UTF_8);
+      EntryCodec.writeEntry(rows, bytes, 0, bytes.length, new long[] {1}, 0, 1, Blobs.NONE);
+    }
+    FrameLookup lookup =
+        new FrameLookup(new ByteReader(rows.toByteArray()), layout, hasher, List.of(later, onDisk));
+
+    readCount = 0;
+    for (boolean isComplete = false; !isComplete; ) {
+      int startReadCount = readCount;
+      isComplete = lookup.advanceLookup();
+      assertThat(readCount - startReadCount).isLessThan(2 * FrameLookup.MAX_STEP_READ_COUNT);
+    }
+
+    assertThat(readCount).isBetween(1, maxReadCount);
+    entries.clear();
+    for (int key = 0; key < rowCount; key++) {
+      assertThat(lookup.takeResult())
+          .isEqualTo(key % 2 == 1 ? null : new VersionEntry(0, 0, key == 2 ? -7 : key / 2, key));
+    }
   }
 
   @Test
