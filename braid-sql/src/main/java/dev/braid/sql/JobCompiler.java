@@ -335,8 +335,7 @@ public final class JobCompiler {
       ViewPlan view =
           ids != null
               ? planner.planDeduplication(name, retentionMillis)
-              : planner.planAggregation(
-                  name, options.deleteWhen(), stored == null ? null : stored.plan());
+              : planner.planAggregation(name, options.deleteWhen(), stored);
       hasNewView |=
           stored != null && view.layout().getGeneration() > stored.plan().layout().getGeneration();
       views.add(distribution == null ? view : distribution.applyTo(view));

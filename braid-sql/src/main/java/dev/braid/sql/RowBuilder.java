@@ -60,6 +60,7 @@ final class RowBuilder {
 
   private int selectedGeneration;
   private boolean lacksAggregate;
+  private int originalColumnCount = Integer.MAX_VALUE;
   private final Map<Expression, SumResult> sumResults = new HashMap<>();
   private final ColumnScope scope;
   private @Nullable Expression erasureCondition;
@@ -71,7 +72,15 @@ final class RowBuilder {
   }
 
   RowValue addCount(Expression argument, Expression filter) {
-    Expression counted = scope.isNullable(argument) ? argument : Expression.TRUE;
+    // Records from before the update that has appended a source column lack it, despite NOT NULL.
+    boolean readsAppendedColumn =
+        Expression.containsPart(
+            argument,
+            part ->
+                part instanceof Expression.ColumnReference column
+                    && column.index() >= originalColumnCount);
+    Expression counted =
+        readsAppendedColumn || scope.isNullable(argument) ? argument : Expression.TRUE;
     return new RowValue(
         RowValue.Part.COUNT,
         addDistinct(
@@ -132,6 +141,11 @@ final class RowBuilder {
     return new RowValue(
         resultType == ColumnType.VARCHAR ? RowValue.Part.TEXT_BLOB : RowValue.Part.NUMBER_BLOB,
         index);
+  }
+
+  /** See {@link StoredView#originalColumnCount}. */
+  void setOriginalColumnCount(int columnCount) {
+    originalColumnCount = columnCount;
   }
 
   void setErasureCondition(Expression condition) {

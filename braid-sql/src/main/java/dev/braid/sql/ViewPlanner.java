@@ -92,7 +92,7 @@ final class ViewPlanner {
   }
 
   /** {@code stored} is the view with this name in the job that the file updates or resumes. */
-  ViewPlan planAggregation(String name, @Nullable Syntax deleteWhen, @Nullable ViewPlan stored)
+  ViewPlan planAggregation(String name, @Nullable Syntax deleteWhen, @Nullable StoredView stored)
       throws JobFileException {
     addKeyColumns();
     Expression filter = deleteWhen == null ? relation.filter() : addErasure(deleteWhen);
@@ -126,12 +126,14 @@ final class ViewPlanner {
   }
 
   /** The columns after those of {@code stored} begin a generation, which may stay empty. */
-  private List<TypedExpression> translateOutputs(@Nullable ViewPlan stored)
+  private List<TypedExpression> translateOutputs(@Nullable StoredView stored)
       throws JobFileException {
     Set<Integer> firstColumns = new HashSet<>();
     if (stored != null) {
-      stored.layout().appended().forEach(generation -> firstColumns.add(generation.firstColumn()));
-      firstColumns.add(stored.outputColumns().size());
+      ViewPlan plan = stored.plan();
+      plan.layout().appended().forEach(generation -> firstColumns.add(generation.firstColumn()));
+      firstColumns.add(plan.outputColumns().size());
+      row.setOriginalColumnCount(stored.originalColumnCount());
     }
     List<TypedExpression> values = new ArrayList<>();
     for (Query.Item item : query.items()) {
@@ -171,9 +173,15 @@ final class ViewPlanner {
     }
     Expression condition = translator.translateCondition(deleteWhen);
     row.setErasureCondition(condition);
-    return relation.filter().equals(Expression.TRUE)
-        ? Expression.TRUE
-        : new Expression.Case(List.of(condition, Expression.TRUE, relation.filter()));
+    if (relation.filter().equals(Expression.TRUE)) {
+      return Expression.TRUE;
+    }
+    // The conjuncts stay separate, because UNNEST evaluates some of them once for the record.
+    List<Expression> conjuncts =
+        Expression.streamConjuncts(relation.filter())
+            .<Expression>map(part -> new Expression.Case(List.of(condition, Expression.TRUE, part)))
+            .toList();
+    return conjuncts.size() == 1 ? conjuncts.get(0) : new Expression.And(conjuncts);
   }
 
   private static boolean dependsOnElement(Expression value) {

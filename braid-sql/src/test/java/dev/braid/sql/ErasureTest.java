@@ -1,9 +1,12 @@
 package dev.braid.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.RecordEvaluator;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,45 @@ class ErasureTest {
   void conditionTakesParametersInItsOwnStrings() throws JobFileException {
     assertThat(compileView("'delete_when' = 'year = 0 AND k = ''${condition}'''", QUERY))
         .isEqualTo(compileView("DELETE_WHEN = 'year = 0 AND k = ''TRUE'''", QUERY));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          year              | {"k":"erase"}              | false
+          year              | {"k":"erase","year":null}  | false
+          COALESCE(year, 0) | {"k":"erase"}              | false
+          k, year           | {"k":"erase"}              | false
+          k, year           | {"k":"erase","year":null}  | true
+          year              | {"k":"erase","year":7}     | true
+          year              | {"k":"other"}              | true
+          """)
+  void erasureMustNameItsKey(String key, String record, boolean isAccepted) throws Exception {
+    String rejection = findRejection("SELECT COUNT(*) FROM s GROUP BY " + key, record);
+
+    if (isAccepted) {
+      assertThat(rejection).isNull();
+    } else {
+      assertThat(rejection).contains("lacks a column of the key");
+    }
+  }
+
+  @Test
+  void recordThatWhereExcludesNeedsNoValidArray() throws Exception {
+    String query =
+        "SELECT tag, COUNT(*) FROM s CROSS JOIN UNNEST(tags) AS tag WHERE k = 'cart' AND tag <> '' GROUP BY tag";
+
+    assertThat(findRejection(query, "{\"k\":\"click\",\"tags\":7}")).isNull();
+    assertThat(findRejection(query, "{\"k\":\"cart\",\"tags\":7}")).isNotNull();
+  }
+
+  private static String findRejection(String query, String record) throws JobFileException {
+    String view = "CREATE MATERIALIZED VIEW v WITH (delete_when = 'k = ''erase''') AS " + query;
+    byte[] value = record.getBytes(UTF_8);
+    return new RecordEvaluator(JobCompiler.compileJob(SOURCE + view, Map.of()), InputRules.V4)
+        .evaluateRecord(value, 0, value.length, (index, key, start, length, delta, blobs) -> {});
   }
 
   private static ViewPlan compileView(String options, String query) throws JobFileException {

@@ -60,6 +60,35 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 0)).isEmpty();
   }
 
+  /** The first job was deleted before its first rows, and its producer has another id. */
+  @Test
+  void writerCommitsNoFirstRowsAfterThoseOfAnotherJob() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter deleted = fixture.openWriter(job, 0);
+    KafkaFixture.<long[]>waitForResult(deleted::initialize);
+    // This stands for the marker with which a submission reserves the topic.
+    commitValues(deleted, 0, List.of("first"));
+    KafkaFixture.<long[]>waitForResult(deleted::initialize);
+    ResultWriter next = fixture.openWriter(renameJob(job), 0);
+    KafkaFixture.<long[]>waitForResult(next::initialize);
+    commitValues(next, 0, List.of("new"));
+
+    assertThatThrownBy(() -> commitValues(deleted, 0, List.of("stale")))
+        .hasMessageContaining("Another producer has written");
+  }
+
+  private static JobTopology renameJob(JobTopology job) {
+    return new JobTopology(
+        job.id() + 1,
+        job.name(),
+        "next-" + job.plan().source().topic(),
+        job.plan(),
+        job.parallelism(),
+        job.hotKeyPolicy(),
+        job.input(),
+        job.results());
+  }
+
   /** Positions of 2 MB exceed the topic's {@code max.message.bytes}. */
   @Test
   void storesInputPositionsOnceInEachTransactionIfTheyFit() throws Exception {

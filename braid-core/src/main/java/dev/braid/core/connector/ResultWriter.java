@@ -70,6 +70,11 @@ public interface ResultWriter {
     return 0;
   }
 
+  /** Returns a number that rises while a batch is committed in several transactions. */
+  default long countTransactions() {
+    return 0;
+  }
+
   /** Returns why the writer has been unable to commit for some time, if that is so. */
   default Optional<DeliveryProblem> findProblem() {
     return Optional.empty();

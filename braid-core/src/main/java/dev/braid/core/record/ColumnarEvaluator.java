@@ -21,6 +21,9 @@ public final class ColumnarEvaluator {
   /** The most records in a group. */
   public static final int CAPACITY = 256;
 
+  /** A record with a longer key takes the general path. */
+  public static final int MAX_KEY_BYTES = RangeColumn.MAX_KEY_BYTES;
+
   /** Learning runs too rarely to be compiled, and would slow input with a random field order. */
   private static final int MAX_MISSES_BEFORE_LEARNING = 1 << 16;
 

@@ -1,7 +1,7 @@
 package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.ViewPlan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -18,10 +18,16 @@ final class DeltaBuffer implements DeltaConsumer {
   private final LongArrayList words = new LongArrayList(0);
   private final ArrayList<byte[][]> blobs = new ArrayList<>(0);
   private final long[] delta;
+
+  /** Without the aggregates that begin later, or a replay would reject what was counted (R1). */
+  private final long chargedWordBytes;
+
   private long sizeBytes;
 
-  DeltaBuffer(RowLayout layout) {
-    delta = new long[layout.getWidth()];
+  DeltaBuffer(ViewPlan view) {
+    delta = new long[view.layout().getWidth()];
+    int generation = view.aggregates().stream().mapToInt(view::findGeneration).max().orElse(0);
+    chargedWordBytes = (long) ENCODED_WORD_BYTES * view.layout().getWidth(generation);
   }
 
   /** The deltas of the earlier windows are derived when they are emitted. */
@@ -37,7 +43,7 @@ final class DeltaBuffer implements DeltaConsumer {
     keyEnds.add(keys.size());
     words.addElements(words.size(), deltaWords);
     blobs.add(deltaBlobs.length == 0 ? deltaBlobs : deltaBlobs.clone());
-    sizeBytes += length + (long) ENCODED_WORD_BYTES * deltaWords.length;
+    sizeBytes += length + chargedWordBytes;
     for (byte[] blob : deltaBlobs) {
       sizeBytes += blob == null ? 0 : blob.length;
     }

@@ -41,6 +41,7 @@ final class FieldConverter {
     }
     if (actual == JsonType.MISSING || actual == JsonType.NULL) {
       field.value.isNull = true;
+      field.value.isMissing = actual == JsonType.MISSING;
       return field.column.nullable()
           ? null
           : describeFailure(field, "is NOT NULL, but its field is " + actual.getDescription());

@@ -78,6 +78,11 @@ public final class ImportedRowParser {
     return List.copyOf(names);
   }
 
+  /** Returns the columns that a file may lack, and that {@link DerivedColumnCheck} compares. */
+  public List<String> listDerivedNames() {
+    return DerivedColumnCheck.listColumns(view, names).stream().map(OutputColumn::name).toList();
+  }
+
   /** Returns whether the value at {@code index} of {@link #listColumnNames} is a VARCHAR. */
   public boolean isText(int index) {
     int keyCount = view.keyColumns().size();

@@ -6,7 +6,7 @@ import dev.braid.core.plan.SourceColumn;
 /** Where one text or integer column's value lies in each record of a {@link ColumnarEvaluator}. */
 final class RangeColumn {
   /** A record with a longer key takes the general path, which bounds the size of a group. */
-  private static final int MAX_KEY_BYTES = 128;
+  static final int MAX_KEY_BYTES = 128;
 
   private static final int MISSING_LENGTH = -1;
 

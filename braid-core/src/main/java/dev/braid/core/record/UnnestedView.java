@@ -25,7 +25,7 @@ final class UnnestedView {
     delta = new DeltaEvaluator(view, program);
     evaluator = new ViewEvaluator(viewIndex, view, program, delta);
     failureCheck = new FailureCheck(view, program);
-    buffer = new DeltaBuffer(view.layout());
+    buffer = new DeltaBuffer(view);
     recordConditions =
         Expression.streamConjuncts(view.filter())
             .filter(

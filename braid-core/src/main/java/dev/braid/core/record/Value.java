@@ -16,6 +16,9 @@ final class Value {
   boolean isNull = true;
   long number;
 
+  /** Whether a column is NULL because the record lacks its field. Only valid if it is NULL. */
+  boolean isMissing;
+
   /** The exact result of arithmetic beyond 64 bits, in which case {@link #number} is saturated. */
   @Nullable BigInteger wide;
 

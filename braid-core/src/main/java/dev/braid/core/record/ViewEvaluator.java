@@ -11,6 +11,7 @@ final class ViewEvaluator {
   private final Value filter;
   private final Value[] keyValues;
   private final @Nullable WindowAssigner windows;
+  private final @Nullable ErasureKeyCheck erasureCheck;
   private final long[] delta;
   private final byte[][] blobs;
   private final ByteWriter encodedKey = new ByteWriter();
@@ -28,6 +29,7 @@ final class ViewEvaluator {
         view.listKeyInputs().stream()
             .map(input -> program.addStoredValue(input).value)
             .toArray(Value[]::new);
+    erasureCheck = ErasureKeyCheck.tryCreate(view, program);
     windows =
         view.window() == null
             ? null
@@ -39,6 +41,10 @@ final class ViewEvaluator {
 
   /** Encodes the current record's key. Returns null, or the reason to reject the record. */
   @Nullable String prepareKey() {
+    String erasureFailure = erasureCheck == null ? null : erasureCheck.findFailure();
+    if (erasureFailure != null) {
+      return erasureFailure;
+    }
     isKeyText = keyCodec.isOwnEncoding(keyValues[0]);
     if (isKeyText || !filter.isTrue()) {
       return null;

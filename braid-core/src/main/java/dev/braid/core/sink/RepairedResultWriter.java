@@ -76,6 +76,11 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
   }
 
   @Override
+  public long countTransactions() {
+    return writer.countTransactions();
+  }
+
+  @Override
   public void close() {
     writer.close();
   }

@@ -273,7 +273,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
 
   @Override
   public long countScanSteps() {
-    return scanStepCount.sum();
+    return scanStepCount.sum() + writer.countTransactions();
   }
 
   @Override

@@ -34,6 +34,9 @@ final class BatchBuilder implements DeltaConsumer {
 
   private static final int RECORDS_PER_DEADLINE_CHECK = 32;
 
+  /** A columnar group takes at most this part of the overrun, since a batch cannot end in it. */
+  private static final int COLUMNAR_OVERRUN_DIVISOR = 4;
+
   private final int partition;
   private final int blockSize;
   private final KeyRouter router;
@@ -74,6 +77,7 @@ final class BatchBuilder implements DeltaConsumer {
   private int sizeBytes;
   private int maxBatchBytes = DEFAULT_MAX_BATCH_BYTES;
   private int maxOverrunBytes = Integer.MAX_VALUE;
+  private int maxColumnarRecordCount = ColumnarEvaluator.CAPACITY;
   private int maxRecordBytes;
   private HotSet hotSet;
   private int candidate;
@@ -160,6 +164,14 @@ final class BatchBuilder implements DeltaConsumer {
   void setLimits(DecodingLimits limits) {
     maxBatchBytes = limits.maxBatchBytes();
     maxOverrunBytes = limits.maxOverrunBytes();
+    long recordBytes = 0;
+    for (int view = 0; view < combiners.length; view++) {
+      recordBytes +=
+          combiners[view].computeMaxDeltaBytes(
+              ColumnarEvaluator.MAX_KEY_BYTES, plan.views().get(view).layout().canErase());
+    }
+    maxColumnarRecordCount =
+        (int) Math.max(1, maxOverrunBytes / COLUMNAR_OVERRUN_DIVISOR / recordBytes);
   }
 
   /** Returns the size of the tables and buffers, which keep their capacity from batch to batch. */
@@ -315,7 +327,7 @@ final class BatchBuilder implements DeltaConsumer {
       return false;
     }
     byte[] array = records.valueArrays()[index];
-    if (group.isFull(array)) {
+    if (group.isFull(array) || group.getRecordCount() >= maxColumnarRecordCount) {
       combineColumnarGroup();
     }
     columnarSampleBits[group.getRecordCount()] = sampleBit;

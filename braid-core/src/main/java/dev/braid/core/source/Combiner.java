@@ -188,6 +188,11 @@ final class Combiner {
     return sizeBytes;
   }
 
+  /** Returns the most that one delta with a key of {@code keyLength} bytes adds to a batch. */
+  int computeMaxDeltaBytes(int keyLength, boolean mayErase) {
+    return (keyLength + ENCODED_WORD_BYTES * width) * (mayErase ? 1 + fanOut : 1);
+  }
+
   private int addDelta(DeltaGroup group, int index, int candidate) {
     int row =
         table.findOrInsertRow(

@@ -1,5 +1,6 @@
 package dev.braid.core.source;
 
+import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.job.PartitionRules;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.task.TaskContext;
@@ -38,14 +39,16 @@ final class RuleSwitch {
    * Sends this epoch's proposal while the switch is pending. Every call sends the same one, because
    * any copy may be the one that is stored.
    *
-   * @param endOffset Kafka's end offset, requested after the fence of all earlier epochs
+   * @param offsets Kafka's answer to a request after the fence of all earlier epochs
    * @param position the first offset that this epoch has not read
    */
-  void maybeProposeSwitch(long endOffset, long position) {
+  void maybeProposeSwitch(PartitionOffsets offsets, long position) {
     if (rules.findAwaitedSwitch() < 0) {
       return;
     }
     if (proposedOffset == NO_PROPOSAL) {
+      // An aggregate has to count an open transaction, which is acknowledged only at its commit.
+      long endOffset = rules.isSwitchPending() ? offsets.endOffset() : offsets.stableOffset();
       proposedOffset = Math.max(endOffset, position);
     }
     onProposal.accept(

@@ -821,7 +821,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       evidence.recordCheckedLeader(offsets.leaderEpoch());
       truncationCheckCount += evidence.isExcluded() ? 1 : 0;
     }
-    ruleSwitch.maybeProposeSwitch(offsets.endOffset(), reader.getPosition());
+    ruleSwitch.maybeProposeSwitch(offsets, reader.getPosition());
     health.recordOffsets(offsets, reader.getPosition());
     reader.recordStableOffset(offsets.stableOffset(), isCurrent);
     if (offsetsResponseCount++ % (1 + receivers.size() / RECEIVERS_PER_OFFSETS_RESPONSE) == 0) {

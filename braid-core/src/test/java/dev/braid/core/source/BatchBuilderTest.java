@@ -68,6 +68,23 @@ class BatchBuilderTest {
   }
 
   @Test
+  void columnarGroupOfSmallRecordsStaysWithinTheOverrunOfOneRecord() {
+    RecordBatch records = copyToSharedArrays(RECORDS, new Random(1));
+    BatchBuilder builder = new BatchBuilder(TOPOLOGY, 0);
+    builder.setLimits(new DecodingLimits(RECORD_COUNT, 500, 1500, 1 << 20, 1 << 20));
+
+    long recordCount = 0;
+    while (builder.getPosition() < RECORD_COUNT) {
+      long startOffset = builder.getPosition();
+      builder.addRecords(records, RECORD_COUNT, () -> false);
+      recordCount += builder.getPosition() - startOffset;
+      builder.finishBatch();
+    }
+
+    assertThat(recordCount).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
   void routingDoesNotDependOnWhereBatchesEnd() {
     Map<String, Long> whole = countEventsByReceiverAndKey(() -> RECORD_COUNT);
     Random random = new Random(2);

@@ -5,7 +5,6 @@ import dev.braid.core.coordinator.JobStatus;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.function.FunctionLibrary;
 import dev.braid.core.job.JobFile;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
@@ -20,8 +19,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,13 +82,13 @@ record SubmitRequest(
     JobDescription copy = origin == null ? null : origin.copy();
     List<StoredView> storedViews =
         copy != null
-            ? listStoredViews(copy.topology()).toList()
+            ? StoredView.listViews(copy.topology())
             : jobs.stream()
                 .filter(
                     job ->
                         job.topology().name().equals(storedName)
                             && job.state() != JobStatus.State.DELETING)
-                .flatMap(job -> listStoredViews(job.topology()))
+                .flatMap(job -> StoredView.listViews(job.topology()).stream())
                 .toList();
     String sql = getText("sql", root.path("sql"));
     Map<String, String> parameters = getParameters(root);
@@ -131,12 +128,6 @@ record SubmitRequest(
       // Only an earlier dialect accepts a stored view, so the stored plans are checked.
       return List.of();
     }
-  }
-
-  private static Stream<StoredView> listStoredViews(JobTopology job) {
-    return IntStream.range(0, job.countGroups())
-        .mapToObj(group -> StoredView.listViews(job.listViews(group), job.getGroup(group).source()))
-        .flatMap(List::stream);
   }
 
   private static JobPlan compileJob(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Matches the names in a file with the columns that an import needs. */
@@ -15,13 +16,19 @@ final class ColumnNames {
   /** Replaces invalid bytes. Valid text has this surrogate only as the second of a pair. */
   static final char REPLACEMENT_CHARACTER = '\uDFFF';
 
+  /** The required columns, and then the derived ones. */
   private final List<String> names;
+
+  private final int requiredCount;
   private final Map<Integer, Integer> substitutes;
   private final Map<String, Integer> indexesByName = new HashMap<>();
   private final Map<String, Integer> indexesByLowerCaseName = new HashMap<>();
 
   ColumnNames(ImportedRowParser parser) {
-    names = parser.listColumnNames();
+    names =
+        Stream.concat(parser.listColumnNames().stream(), parser.listDerivedNames().stream())
+            .toList();
+    requiredCount = parser.listColumnNames().size();
     substitutes = parser.listSubstitutes();
     for (int index = 0; index < names.size(); index++) {
       indexesByName.put(names.get(index), index);
@@ -46,7 +53,8 @@ final class ColumnNames {
   }
 
   /**
-   * Returns for each column the index of its name in {@code fileNames}.
+   * Returns for each column the index of its name in {@code fileNames}, or -1 for a derived one
+   * that is absent.
    *
    * @throws IllegalArgumentException if a column is missing or occurs twice
    */
@@ -65,8 +73,8 @@ final class ColumnNames {
     substitutes.forEach(
         (index, substitute) ->
             positions[index] = positions[index] < 0 ? positions[substitute] : positions[index]);
-    for (int position : positions) {
-      if (position < 0) {
+    for (int index = 0; index < requiredCount; index++) {
+      if (positions[index] < 0) {
         throw new IllegalArgumentException("missing " + describeMissingColumns(positions));
       }
     }
@@ -75,7 +83,7 @@ final class ColumnNames {
 
   private String describeMissingColumns(int[] positions) {
     List<String> missing =
-        IntStream.range(0, positions.length)
+        IntStream.range(0, requiredCount)
             .filter(index -> positions[index] < 0)
             .mapToObj(names::get)
             .toList();

@@ -23,7 +23,7 @@ final class CsvCellCheck {
     headerSize = header.size();
     List<String> names = parser.listColumnNames();
     textColumns =
-        IntStream.range(0, positions.length)
+        IntStream.range(0, names.size())
             .filter(parser::isText)
             .mapToObj(
                 index ->

@@ -59,7 +59,7 @@ final class CsvRowReader implements RowReader {
       cellCheck.checkCells(cells);
       @Nullable String[] values = new String[positions.length];
       for (int index = 0; index < values.length; index++) {
-        values[index] = cells.get(positions[index]);
+        values[index] = positions[index] < 0 ? null : cells.get(positions[index]);
         ColumnNames.checkEncoding(values[index]);
       }
       return values;

@@ -50,7 +50,7 @@ final class JsonRowReader implements RowReader {
       int[] positions = columns.locateColumns(names);
       @Nullable String[] values = new String[positions.length];
       for (int index = 0; index < values.length; index++) {
-        values[index] = texts.get(positions[index]);
+        values[index] = positions[index] < 0 ? null : texts.get(positions[index]);
       }
       return values;
     }

@@ -24,8 +24,8 @@ interface RowReader {
     long measureText();
 
     /**
-     * Returns the values of {@link ImportedRowParser#listColumnNames}, or throws {@link
-     * IllegalArgumentException}.
+     * Returns the values of {@link ImportedRowParser#listColumnNames} and {@link
+     * ImportedRowParser#listDerivedNames}, or throws {@link IllegalArgumentException}.
      */
     @Nullable String[] decodeValues();
   }

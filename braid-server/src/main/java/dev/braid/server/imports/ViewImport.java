@@ -5,6 +5,7 @@ import dev.braid.core.aggregate.OwnedRowLayout;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.record.DerivedColumnCheck;
 import dev.braid.core.record.ImportedRow;
 import dev.braid.core.record.ImportedRowParser;
 import dev.braid.core.record.KeyCodec;
@@ -116,13 +117,15 @@ public final class ViewImport {
     KeyRouter router = new KeyRouter(job);
     OwnedRowLayout layout = OwnedRowLayout.of(job.plan(), view);
     ByteWriter entry = new ByteWriter();
+    DerivedColumnCheck derivedColumns =
+        new DerivedColumnCheck(job.plan().views().get(view), parser);
     TotalRowCheck threadRows = new TotalRowCheck(parser.listAdditiveWords());
     try {
       for (List<RowReader.Row> batch = readBatch(reader);
           !batch.isEmpty();
           batch = readBatch(reader)) {
         for (RowReader.Row text : batch) {
-          ImportedRow row = parseRow(text, reader.permitsDecimalComma());
+          ImportedRow row = parseRow(text, reader.permitsDecimalComma(), derivedColumns);
           if (row != null) {
             threadRows.addRow(text.lineNumber(), row);
             byte[] key = row.key();
@@ -147,9 +150,16 @@ public final class ViewImport {
     }
   }
 
-  private @Nullable ImportedRow parseRow(RowReader.Row text, boolean permitsDecimalComma) {
+  private @Nullable ImportedRow parseRow(
+      RowReader.Row text, boolean permitsDecimalComma, DerivedColumnCheck derivedColumns) {
     try {
-      return parser.parseRow(text.decodeValues(), permitsDecimalComma);
+      @Nullable String[] values = text.decodeValues();
+      ImportedRow row = parser.parseRow(values, permitsDecimalComma);
+      // Such a file may have a point as its thousands separator.
+      if (!permitsDecimalComma) {
+        derivedColumns.checkRow(row, values);
+      }
+      return row;
     } catch (IllegalArgumentException invalid) {
       errors.addError(text.lineNumber(), String.valueOf(invalid.getMessage()));
       return null;

@@ -103,6 +103,46 @@ class OutputChangesTest {
   }
 
   @Test
+  void countOfANewNotNullColumnOmitsTheEarlierEvents() throws Exception {
+    String sql = SQL.replace("n BIGINT", "n BIGINT, tax BIGINT NOT NULL");
+    JobTopology job = startAt(applyUpdate(createJob(), sql.formatted(", COUNT(tax) AS x")), 2);
+    job = applyUpdate(job, sql.formatted(", COUNT(tax) AS x, COUNT(tax) * 2 AS y"));
+    String withoutTax = "{\"k\":\"a\",\"n\":1}";
+
+    assertThat(computeRow(job, withoutTax, withoutTax, "{\"k\":\"a\",\"n\":1,\"tax\":5}"))
+        .isEqualTo("\"k\":\"a\",\"total\":3,\"x\":1,\"y\":2,\"version\":3");
+  }
+
+  @Test
+  void appendedAggregateRejectsNoEarlierRecordByItsSize() throws Exception {
+    String sql =
+        SQL.replace("n BIGINT", "n BIGINT, items ARRAY<BIGINT>, ts TIMESTAMP")
+            .replace("SELECT k", "SELECT item, window_start")
+            .replace(
+                "FROM s GROUP BY k",
+                "FROM HOP(s, ts, INTERVAL '5' MINUTE, INTERVAL '1' DAY) CROSS JOIN UNNEST(items) AS item GROUP BY item, window_start");
+    JobTopology stored =
+        createJob().withPlan(JobCompiler.compileJob(sql.formatted(""), Map.of(), null));
+    JobTopology job = startAt(applyUpdate(stored, sql.formatted(", SUM(n + 1) AS x")), 1);
+    byte[] value =
+        "{\"ts\":1799238000000,\"items\":%s}"
+            .formatted(Collections.nCopies(135, 7))
+            .getBytes(UTF_8);
+
+    assertThat(List.of(0, 1))
+        .map(
+            offset ->
+                new RecordEvaluator(
+                            AggregateStarts.of(job, 0).selectPlan(job.plan(), offset),
+                            InputRules.V4)
+                        .evaluateRecord(
+                            value, 0, value.length, (view, key, start, length, delta, blobs) -> {})
+                    == null)
+        .as("whether the record is counted before and after the switch")
+        .containsExactly(true, false);
+  }
+
+  @Test
   void changeOfAnExistingAggregateIsRefused() {
     assertThatThrownBy(
             () ->
@@ -132,9 +172,7 @@ class OutputChangesTest {
 
   /** Returns the updated job after a round trip through its stored form. */
   private static JobTopology applyUpdate(JobTopology job, String sql) throws JobFileException {
-    JobPlan plan =
-        JobCompiler.compileJob(
-            sql, Map.of(), null, StoredView.listViews(job.plan().views(), job.plan().source()));
+    JobPlan plan = JobCompiler.compileJob(sql, Map.of(), null, StoredView.listViews(job));
     JobTopology updated = OutputChanges.adoptOutputs(job, plan);
     assertThat(PlanChange.comparePlans(updated, plan).isEmpty()).isTrue();
     ObjectMapper mapper = new ObjectMapper();

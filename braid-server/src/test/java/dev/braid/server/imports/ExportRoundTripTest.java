@@ -3,11 +3,13 @@ package dev.braid.server.imports;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.DerivedColumnCheck;
 import dev.braid.core.record.ImportedRow;
 import dev.braid.core.record.ImportedRowParser;
 import dev.braid.core.record.RecordEvaluator;
@@ -191,6 +193,10 @@ class ExportRoundTripTest {
     Map<String, Row> rows = new TreeMap<>();
     for (RowReader.Row text; (text = reader.readRow()) != null; ) {
       ImportedRow row = parser.parseRow(text.decodeValues(), reader.permitsDecimalComma());
+      String[] values = text.decodeValues();
+      assertThatNoException()
+          .isThrownBy(
+              () -> new DerivedColumnCheck(plan.views().get(0), parser).checkRow(row, values));
       rows.put(new String(row.key(), ISO_8859_1), new Row(row.words(), row.blobs()));
     }
     return rows;

@@ -238,6 +238,16 @@ class ViewImportTest {
   }
 
   @Test
+  void derivedNumberThatTheOtherColumnsContradictIsRefused() throws Exception {
+    String view =
+        "SELECT k, COUNT(*) AS c, SUM(n) AS t, SUM(n) / 1.0 / COUNT(*) AS x FROM s GROUP BY k";
+    assertThat(importRows(view, "k,c,t,x\na,3,20,6.67\nb,3,20,6\nc,4,20,\nd,9,20,n/a\n"))
+        .hasSize(4);
+    assertThatThrownBy(() -> importRows(view, "{\"k\":\"a\",\"c\":1003,\"t\":30,\"x\":10.000000}"))
+        .hasMessageContaining("rows:1: x is '10.000000', but the row's other columns give 0.0299");
+  }
+
+  @Test
   void rowsThatOnlyResembleAMistakeAreImported() throws Exception {
     String view = "SELECT k, COUNT(*) AS c, MAX(n) AS m FROM s GROUP BY k";
     assertThat(importRows(view, "k,c,m\nNULL,10,\"\"\n\uFFFD,20,\n c,30,1\n "))

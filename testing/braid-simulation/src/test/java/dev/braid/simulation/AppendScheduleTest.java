@@ -65,6 +65,19 @@ class AppendScheduleTest {
   }
 
   @Test
+  void transactionThatCommitsAfterTheUpdateIsCounted() {
+    job.runWithLoad(SECOND);
+    job.simulation.getProducer().produceEvent(0, List.of(job.key), /* isTransactional= */ true);
+
+    appendAggregates();
+    runUntilComplete();
+    job.simulation.getProducer().endTransaction(0, /* isCommitted= */ true);
+    job.assertConverges();
+
+    assertThat(readAppendedCount()).isOne();
+  }
+
+  @Test
   void sourcesWaitForNothingWhileAnOwnerCannotRestart() {
     job.runWithLoad(SECOND);
     var puts = job.holdStoreRequests(job.owner, "put", "");

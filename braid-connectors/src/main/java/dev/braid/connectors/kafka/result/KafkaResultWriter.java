@@ -211,6 +211,11 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   @Override
+  public long countTransactions() {
+    return health.getTransactionCount();
+  }
+
+  @Override
   public Optional<DeliveryProblem> findProblem() {
     return health.findProblem(System.nanoTime());
   }
@@ -401,6 +406,7 @@ public final class KafkaResultWriter implements ResultWriter {
           hasLastCommitFailed = false;
           hasCommittedRows = true;
           otherWriters.recordCommit();
+          health.recordTransaction(System.nanoTime());
           recordEndOffsets(commit.endOffsets());
           // A throttled upload must begin its transaction, whose timeout would otherwise run.
           if (isLargeTopic() && !limit.isActive() && !isClosed) {
@@ -466,8 +472,11 @@ public final class KafkaResultWriter implements ResultWriter {
                         ignored -> {
                           // A partition that was empty at the initialization has no marker of this
                           // writer, so its leader may since have accepted a predecessor's delayed
-                          // request. In a large topic, so it may from release 0.5.0.
-                          checkNoOtherRecords(upload, offset -> offset == 0 || isLargeTopic());
+                          // request. In a large topic, so it may from release 0.5.0. While the
+                          // topic has no rows,
+                          // another job can take it, which does not fence this writer.
+                          checkNoOtherRecords(
+                              upload, offset -> offset == 0 || isLargeTopic() || !hasCommittedRows);
                           records.removeRecords(upload.getRecordCounts());
                           return upload;
                         }));

@@ -23,6 +23,7 @@ final class WriterHealth {
   private long initializationNanos;
   private @Nullable Exception lastFailure;
   private boolean isThrottled;
+  private long transactionCount;
 
   WriterHealth(String topicName) {
     this.topicName = topicName;
@@ -45,6 +46,18 @@ final class WriterHealth {
 
   synchronized void recordCommit() {
     isWaiting = false;
+  }
+
+  /** A batch can need thousands of transactions. That alone is no problem. */
+  synchronized void recordTransaction(long nowNanos) {
+    transactionCount++;
+    if (lastFailure == null && !isThrottled) {
+      waitStartNanos = nowNanos;
+    }
+  }
+
+  synchronized long getTransactionCount() {
+    return transactionCount;
   }
 
   synchronized void recordFailure(Exception failure) {

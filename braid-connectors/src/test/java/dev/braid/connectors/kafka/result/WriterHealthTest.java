@@ -39,6 +39,16 @@ class WriterHealthTest {
     assertThat(findCause(10)).isEmpty();
   }
 
+  @Test
+  void batchThatTakesManyTransactionsIsNoProblem() {
+    health.recordRequest(0);
+    health.recordTransaction(SECONDS.toNanos(29));
+
+    assertThat(findCause(30)).isEmpty();
+    assertThat(findCause(40)).contains(Cause.KAFKA_UNREACHABLE);
+    assertThat(health.getTransactionCount()).isOne();
+  }
+
   private Optional<Cause> findCause(int second) {
     return health.findProblem(SECONDS.toNanos(second)).map(DeliveryProblem::cause);
   }
