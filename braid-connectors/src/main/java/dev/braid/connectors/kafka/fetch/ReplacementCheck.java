@@ -174,7 +174,7 @@ final class ReplacementCheck {
     return data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code();
   }
 
-  private static BatchStatus classifyBatch(RecordBatch batch, BatchChecksum checksum) {
+  static BatchStatus classifyBatch(RecordBatch batch, BatchChecksum checksum) {
     if (!isComplete(batch, checksum) || batch.partitionLeaderEpoch() != checksum.leaderEpoch()) {
       return BatchStatus.INCOMPARABLE;
     }
@@ -186,6 +186,8 @@ final class ReplacementCheck {
     return batch.baseOffset() <= checksum.lastOffset()
         && recordCount != null
         && recordCount == batch.nextOffset() - batch.baseOffset()
+        // The log cleaner's delete horizon changes the CRC of a batch whose records all remain.
+        && batch.deleteHorizonMs().isEmpty()
         && batch.isValid();
   }
 }
