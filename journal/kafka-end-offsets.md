@@ -109,7 +109,7 @@ That assumes Kafka's default `controller.quorum.fetch.timeout.ms` of 2 s or a hi
 **A stored job without `Describe` on the cluster** has only the first path, and asks every known broker for added partitions. It can still miss a
 partition on a *new* broker while *all* known brokers have lost the controller. No fix exists without the permission: with or without that new broker,
 each known broker has the same metadata, and no address leads to the new one. The only safe answer would be never to advance `complete_through`.
-New jobs are refused without the permission for that reason.
+New jobs are refused without the permission for that reason, and stored ones [now hold `complete_through`](bugs/missing-permission-passes-added-partition.md).
 
 **Cost.** Each view group sends three small requests twice a second, in parallel with those for the offsets, in place of one to every broker. While a replica is silent, so does each
 round of offsets. The loss of the active controller now stops `complete_through` even if all brokers answer. In return, a recovery no longer waits for

@@ -168,17 +168,27 @@ class MisleadingBrokerTest {
     }
   }
 
+  /** All known brokers answer, but a partition can be on a broker that none of them lists. */
   @Test
-  void partitionThatOnlyAnotherBrokerKnowsIsCounted() throws Exception {
+  void partitionCountIsNeverCurrentWithoutTheClusterPermission() throws Exception {
     try (FakeBroker stale = new FakeBroker(0);
         FakeBroker current = new FakeBroker(1)) {
       denyClusterPermission(stale);
       InputPartition input = openPartitionOfTwoBrokers(stale, current);
+
+      waitUntil(
+          () -> {
+            var offsets = retryUntilResult(input::requestOffsets);
+            assertThat(offsets.isPartitionCountCurrent()).isFalse();
+            return offsets.isPartitionCountRefused();
+          });
+
+      stale.partitionCount = 2;
+      setMetadataLag(stale, 0);
       waitUntil(() -> retryUntilResult(input::requestOffsets).isPartitionCountCurrent());
-
-      current.partitionCount = 2;
-
-      waitUntil(() -> retryUntilResult(input::requestOffsets).partitionCount() == 2);
+      var offsets = retryUntilResult(input::requestOffsets);
+      assertThat(offsets.partitionCount()).isEqualTo(2);
+      assertThat(offsets.isPartitionCountRefused()).isFalse();
     }
   }
 
@@ -408,19 +418,16 @@ class MisleadingBrokerTest {
 
   @Test
   void slowBrokerGetsOneRequestForAddedPartitionsAtATime() throws Exception {
-    try (FakeBroker leader = new FakeBroker(0);
-        FakeBroker slow = new FakeBroker(1)) {
+    try (FakeBroker leader = new FakeBroker(0)) {
       AtomicInteger requestCount = new AtomicInteger();
-      slow.setResponse(
+      leader.setResponse(
           ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
           () -> {
             requestCount.incrementAndGet();
             new CountDownLatch(1).await();
             throw new IOException("closed");
           });
-      leader.liveBrokers.add(slow.node);
-      slow.liveBrokers.add(leader.node);
-      denyClusterPermission(leader);
+      setMetadataLag(leader, 0);
       TopicClient client = leader.createClient(thread);
       PartitionCountCheck check = new PartitionCountCheck(thread, client.metadata());
       thread.submitOperation(client.metadata()::refreshLeadersAndSettings).get(60, SECONDS);

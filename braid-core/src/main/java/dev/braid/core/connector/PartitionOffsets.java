@@ -11,6 +11,7 @@ package dev.braid.core.connector;
  * @param epochEndOffset the offset in Kafka at which the requested leader epoch has ended, or
  *     {@link Long#MAX_VALUE} if it is unknown or current
  * @param isPartitionCountCurrent false if only brokers that may have stale metadata have answered
+ * @param isPartitionCountRefused whether the count is not current for lack of a permission
  * @param permitsUncleanElection whether a replica without all acknowledged records can be elected
  */
 public record PartitionOffsets(
@@ -21,6 +22,7 @@ public record PartitionOffsets(
     int leaderEpoch,
     long epochEndOffset,
     boolean isPartitionCountCurrent,
+    boolean isPartitionCountRefused,
     boolean permitsUncleanElection) {
   public PartitionOffsets(
       long startOffset,
@@ -37,6 +39,7 @@ public record PartitionOffsets(
         leaderEpoch,
         epochEndOffset,
         true,
+        false,
         false);
   }
 
@@ -51,7 +54,7 @@ public record PartitionOffsets(
         Long.MAX_VALUE);
   }
 
-  public PartitionOffsets withPartitionCount(int count, boolean isCurrent) {
+  public PartitionOffsets withPartitionCount(int count, boolean isCurrent, boolean isRefused) {
     return new PartitionOffsets(
         startOffset,
         stableOffset,
@@ -60,6 +63,7 @@ public record PartitionOffsets(
         leaderEpoch,
         epochEndOffset,
         isCurrent,
+        isRefused,
         permitsUncleanElection);
   }
 
@@ -72,6 +76,7 @@ public record PartitionOffsets(
         leaderEpoch,
         offset,
         isPartitionCountCurrent,
+        isPartitionCountRefused,
         permitsUncleanElection);
   }
 
@@ -84,6 +89,7 @@ public record PartitionOffsets(
         leaderEpoch,
         epochEndOffset,
         isPartitionCountCurrent,
+        isPartitionCountRefused,
         isPermitted);
   }
 }

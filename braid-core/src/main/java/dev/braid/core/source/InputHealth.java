@@ -34,6 +34,9 @@ final class InputHealth {
   /** When the topic last forbade unclean elections, or the source started. */
   private long cleanSettingNanos;
 
+  /** When Kafka last did not refuse the check of the partition count, or the source started. */
+  private long permittedNanos;
+
   InputHealth(TaskContext context, PartitionMonitor monitor, RecordReader reader) {
     this.context = context;
     this.monitor = monitor;
@@ -41,6 +44,7 @@ final class InputHealth {
     this.offsetsNanos = context.getNanos();
     this.progressNanos = offsetsNanos;
     this.cleanSettingNanos = offsetsNanos;
+    this.permittedNanos = offsetsNanos;
   }
 
   void recordOffsets(PartitionOffsets offsets, long position) {
@@ -53,6 +57,9 @@ final class InputHealth {
     }
     if (!offsets.permitsUncleanElection()) {
       cleanSettingNanos = nowNanos;
+    }
+    if (!offsets.isPartitionCountRefused()) {
+      permittedNanos = nowNanos;
     }
     lastPosition = position;
     offsetsNanos = nowNanos;
@@ -70,6 +77,14 @@ final class InputHealth {
         .or(() -> describeStall(monitor.describeStall(nowNanos)))
         .or(() -> offsets != null && isPaused() ? describePause(offsets) : Optional.empty())
         .ifPresent(statistics.problems()::add);
+    if (offsets != null && offsets.isPartitionCountRefused()) {
+      DeliveryProblem.createIfLasting(
+              Cause.KAFKA_REFUSED,
+              nowNanos - permittedNanos,
+              "complete_through waits for the permission Describe on the Kafka cluster, without which a partition that is added to topic '%s' can be missed"
+                  .formatted(context.getTopology().getInputTopicName(context.getId().index())))
+          .ifPresent(statistics.problems()::add);
+    }
     if (offsets != null && offsets.permitsUncleanElection()) {
       DeliveryProblem.createIfLasting(
               Cause.UNCLEAN_ELECTION_ENABLED,

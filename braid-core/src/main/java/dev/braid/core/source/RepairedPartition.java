@@ -80,6 +80,7 @@ public final class RepairedPartition implements InputPartition {
                         offsets.leaderEpoch(),
                         offsets.epochEndOffset(),
                         offsets.isPartitionCountCurrent(),
+                        offsets.isPartitionCountRefused(),
                         offsets.permitsUncleanElection())),
             callback::handleFailure));
   }

@@ -188,6 +188,9 @@ class SecuredKafkaIT {
   @Test
   void submissionWithoutDescribeOnTheClusterIsRefused() throws Exception {
     String address = addressesByListener.get("plain");
+    CountingJob runningJob = new CountingJob(cluster, "plain-running");
+    createAcls(allowOperations(ResourceType.TOPIC, "plain-running-results", "Write Create"));
+    assertThat(runningJob.submitJob(client, address, address).status()).isEqualTo(201);
     CountingJob job = new CountingJob(cluster, "plain-denied");
     TopicAdministrator administrator =
         new TopicAdministrator(cluster.kafkaSettings, "file:///store");
@@ -205,6 +208,10 @@ class SecuredKafkaIT {
 
       assertThat(reply.status()).isEqualTo(400);
       assertThat(reply.text()).contains("Describe on the Kafka cluster");
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(client.get("/v1/jobs/plain-running").text())
+                  .contains("kafka_refused", "complete_through waits for the permission"));
     } finally {
       try (Admin admin =
           Admin.create(Map.of("bootstrap.servers", cluster.kafka.getBootstrapServers()))) {

@@ -111,7 +111,10 @@ public final class KafkaInputPartition implements InputPartition {
         .waitForCheck(countCheck)
         .thenApply(
             isCurrent ->
-                offsets.withPartitionCount(client.metadata().getPartitionCount(), isCurrent));
+                offsets.withPartitionCount(
+                    client.metadata().getPartitionCount(),
+                    isCurrent,
+                    partitionCountCheck.isRefused()));
   }
 
   /** This takes a request only from an election until the source has read the next record. */

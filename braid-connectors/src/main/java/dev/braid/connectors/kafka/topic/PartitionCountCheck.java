@@ -20,6 +20,7 @@ public final class PartitionCountCheck {
   private final TopicMetadata metadata;
   private final Map<Integer, QueuedRequest> requestsByBrokerId = new HashMap<>();
   private boolean hasLastCheckSucceeded;
+  private boolean isRefused;
 
   public PartitionCountCheck(ClientThread client, TopicMetadata metadata) {
     this.client = client;
@@ -34,14 +35,12 @@ public final class PartitionCountCheck {
     return metadata
         .resolveLeader(partition, /* hasFailed= */ false)
         .thenCompose(ignored -> queryConfirmedBroker(metadata.getLeader(partition)))
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrapFailure(failure) instanceof ClusterAuthorizationException
-                    ? queryAllBrokers()
-                    : CompletableFuture.failedFuture(failure))
         .handle(
             (ignored, failure) -> {
               hasLastCheckSucceeded = failure == null;
+              isRefused =
+                  failure != null
+                      && Futures.unwrapFailure(failure) instanceof ClusterAuthorizationException;
               return hasLastCheckSucceeded;
             });
   }
@@ -54,22 +53,13 @@ public final class PartitionCountCheck {
             .thenApply(ignored -> check.getNow(false));
   }
 
-  private CompletableFuture<Void> queryConfirmedBroker(Node broker) {
-    return metadata.confirmBroker(broker).thenCompose(ignored -> queryBroker(broker.id()));
+  /** Returns whether the last check has lacked the permission {@code Describe} on the cluster. */
+  public boolean isRefused() {
+    return isRefused;
   }
 
-  /**
-   * Serves a stored job that may not ask the controller. A broker that has acknowledged a record
-   * knows its partition.
-   */
-  private CompletableFuture<Void> queryAllBrokers() {
-    return metadata
-        .refreshLeaders()
-        .thenCompose(
-            ignored ->
-                Futures.collectResults(
-                    metadata.getExpectedBrokerIds().stream().map(this::queryBroker).toList()))
-        .thenAccept(ignored -> {});
+  private CompletableFuture<Void> queryConfirmedBroker(Node broker) {
+    return metadata.confirmBroker(broker).thenCompose(ignored -> queryBroker(broker.id()));
   }
 
   private CompletableFuture<Void> queryBroker(int brokerId) {

@@ -55,9 +55,6 @@ public final class TopicMetadata {
   private final CachedRequest<TopicSettings> settings;
   private int partitionCount;
 
-  /** The ids of the live brokers and of the topic's offline replicas. */
-  private Set<Integer> expectedBrokerIds = Set.of();
-
   public TopicMetadata(ClientThread client, TopicReference topic) {
     this.client = client;
     this.topic = topic;
@@ -168,10 +165,6 @@ public final class TopicMetadata {
     return brokers.listProbedBrokers();
   }
 
-  Set<Integer> getExpectedBrokerIds() {
-    return expectedBrokerIds;
-  }
-
   /** See {@link MetadataFreshness#confirmBroker}. */
   CompletableFuture<Void> confirmBroker(Node broker) {
     return freshness.confirmBroker(broker);
@@ -269,7 +262,6 @@ public final class TopicMetadata {
     }
     Set<Integer> brokerIds = new HashSet<>(response.brokersById().keySet());
     partitions.values().forEach(state -> brokerIds.addAll(state.replicaIds()));
-    expectedBrokerIds = Set.copyOf(brokerIds);
     brokers.updateBrokers(response.brokersById(), brokerIds);
   }
 
