@@ -61,6 +61,10 @@ public final class KafkaBroker {
     this(directory, cluster, nodeId, BrokerRelease.CLASS_PATH);
   }
 
+  BrokerRelease getInitialRelease() {
+    return initialRelease;
+  }
+
   public Path getDirectory() {
     return directory;
   }

@@ -52,6 +52,7 @@ public final class StartBroker {
     return new KafkaBroker(
         Path.of(arguments.get(0)),
         hosts.stream().map(host -> new BrokerAddress(host, PORT, CONTROLLER_PORT)).toList(),
-        nodeId);
+        nodeId,
+        BrokerRelease.BUNDLED);
   }
 }

@@ -15,6 +15,12 @@ class StartBrokerTest {
   }
 
   @Test
+  void formatsANewDirectoryWithTheReleaseThatLosesNoMarkers() {
+    KafkaBroker broker = StartBroker.parseArguments(List.of("kafka", "k0", "k0"));
+    assertThat(broker.getInitialRelease()).isEqualTo(BrokerRelease.BUNDLED);
+  }
+
+  @Test
   void refusesAHostOutsideTheCluster() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> StartBroker.parseArguments(List.of("kafka", "k3", "k0,k1")))

@@ -130,6 +130,10 @@ final class AdminSession implements TransactionalIds {
     return range == null ? 0 : range.maxVersionLevel();
   }
 
+  int countBrokers() throws TopicException {
+    return waitForResult(admin.describeCluster().nodes()).size();
+  }
+
   /** Refuses a topic in which an election may remove acknowledged records. */
   void checkElectionSetting() throws TopicException {
     if (describeSettings().permitsUncleanElection()) {

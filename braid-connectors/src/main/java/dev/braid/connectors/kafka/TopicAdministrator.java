@@ -169,6 +169,19 @@ public final class TopicAdministrator {
         createLayout(topics, InputTopic::startOffsets).listStoredRanges());
   }
 
+  /** Returns the warnings of {@link InputDurability}, or none if Kafka does not answer. */
+  public List<String> listInputWarnings(SourcePlan source) {
+    try {
+      TopicQuery<List<String>> query =
+          (session, name) ->
+              InputDurability.listWarnings(session, findInputTopic(session, source, name));
+      return concatenateLists(queryInputTopics(source, query), warnings -> warnings);
+    } catch (TopicException failure) {
+      LOG.warn("Cannot check the settings of topic {}: {}", source.topic(), failure.getMessage());
+      return List.of();
+    }
+  }
+
   /** Returns the id of {@code topic}, or nothing if Kafka at {@code bootstrapServers} lacks it. */
   public Optional<String> findTopicId(String bootstrapServers, String topic) throws TopicException {
     try (AdminSession session = openSession(bootstrapServers, topic)) {

@@ -11,6 +11,9 @@ import static dev.braid.connectors.kafka.ResultWriterIT.scanValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
@@ -26,6 +29,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -96,6 +101,44 @@ class LostMarkerIT {
     assertThat(scanValues(writer, new long[2], endOffsets)).containsExactly("without marker");
     commitValues(writer, 0, List.of("later"));
     assertThat(fixture.consumeValues(topic, 0)).containsExactly("without marker", "later");
+  }
+
+  /** Kafka shows the aborted record as committed, with the producer's next transaction. */
+  @Test
+  void readerStopsBeforeAnInputTransactionThatLostItsMarker() throws Exception {
+    try (KafkaProducer<String, String> producer = fixture.createTransactionalProducer()) {
+      producer.beginTransaction();
+      sendValues(producer, topic, List.of("committed"));
+      producer.commitTransaction();
+      producer.beginTransaction();
+      sendValues(producer, topic, List.of("aborted"));
+      stopLeaderOfFirstPartition();
+      producer.abortTransaction();
+      // This transaction begins only once the coordinator has completed the abort.
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topic, 1, null, "other partition")).get();
+      producer.commitTransaction();
+      startBroker(1);
+      producer.beginTransaction();
+      sendValues(producer, topic, List.of("later"));
+      producer.commitTransaction();
+    }
+    waitUntil(() -> readEndOffset(IsolationLevel.READ_COMMITTED) == 5);
+    assertThat(fixture.consumeValues(topic, 0)).containsExactly("committed", "aborted", "later");
+    InputPartition input = fixture.openPartition(topic, 0);
+
+    try (CheckedReader reader = new CheckedReader(input, 0)) {
+      PermanentFailureException failure =
+          KafkaFixture.waitForPermanentFailure(() -> reader.readThrough(5));
+
+      assertThat(reader.getValues()).containsExactly("committed");
+      assertThat(failure).hasMessageContaining("lost the marker of a transaction");
+      assertThat(failure.getDiagnosis())
+          .isEqualTo(Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, 2, 3));
+    }
+    try (CheckedReader reader = new CheckedReader(input, 3)) {
+      assertThat(reader.readThrough(5)).containsExactly("later");
+    }
   }
 
   /** The paused leader of partition 1 delays the commit until partition 0 has no leader. */
@@ -175,6 +218,32 @@ class LostMarkerIT {
         .allSatisfy(partition -> assertThat(partition.replicas()).hasSize(3));
     assertThat(ResultTopicSettingsIT.readSettings(fixture, results, "min.insync.replicas"))
         .isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 1800000, 1, 0", "3, 1, -1, 1, 0", "3, 2, 1799999, 0, 1", "3, 2, -1, 0, 0"})
+  void inputTopicThatCanLoseNeededRecordsGetsAWarning(
+      short replicaCount,
+      String minInSyncReplicas,
+      String retentionMillis,
+      int replicationWarningCount,
+      int retentionWarningCount)
+      throws Exception {
+    String input = generateTopicName();
+    NewTopic inputTopic =
+        new NewTopic(input, 1, replicaCount)
+            .configs(
+                Map.of("min.insync.replicas", minInSyncReplicas, "retention.ms", retentionMillis));
+    fixture.admin.createTopics(List.of(inputTopic)).all().get();
+    fixture.produceValues(input, List.of("event"));
+
+    List<String> warnings =
+        fixture.administrator.listInputWarnings(fixture.createSourcePlan(input));
+
+    assertThat(warnings)
+        .filteredOn(warning -> warning.contains("min.insync.replicas=1"))
+        .hasSize(replicationWarningCount);
+    assertThat(warnings).hasSize(replicationWarningCount + retentionWarningCount);
   }
 
   private void stopLeaderOfFirstPartition() throws Exception {

@@ -39,9 +39,12 @@ record SubmitReply(@JsonUnwrapped JobReport job, List<String> warnings) {
       return listDeletedInput(job).toList();
     }
     List<String> schemaWarnings = InputSample.readSample(plan.source(), job.input(), topics, check);
-    return Stream.concat(
-            listDeletedInput(job),
-            Stream.concat(schemaWarnings.stream(), check.listWarnings().stream()))
+    return Stream.of(
+            listDeletedInput(job).toList(),
+            schemaWarnings,
+            check.listWarnings(),
+            topics.listInputWarnings(plan.source()))
+        .flatMap(List::stream)
         .toList();
   }
 

@@ -57,6 +57,12 @@ public record FetchedRecords(
    */
   static FetchedRecords parseResponse(
       PartitionData response, long fromOffset, boolean isolatesLosses) {
+    return parseResponse(response, fromOffset, Long.MAX_VALUE, isolatesLosses);
+  }
+
+  /** Also ends the range before the batch at {@code limitOffset}. */
+  static FetchedRecords parseResponse(
+      PartitionData response, long fromOffset, long limitOffset, boolean isolatesLosses) {
     MemoryRecords records = detachRecords((MemoryRecords) FetchResponse.recordsOrFail(response));
     byte[] array = records.buffer().array();
     int batchStart = records.buffer().arrayOffset() + records.buffer().position();
@@ -81,6 +87,7 @@ public record FetchedRecords(
               || batch.countOrNull() != batch.nextOffset() - batch.baseOffset();
       if (toOffset > fromOffset
           && (batch.partitionLeaderEpoch() != lastLeaderEpoch
+              || batch.baseOffset() >= limitOffset
               || (isolatesLosses && lacksOffsets != hasMissingOffsets))) {
         break;
       }

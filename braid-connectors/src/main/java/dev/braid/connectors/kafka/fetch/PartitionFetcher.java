@@ -42,6 +42,7 @@ public final class PartitionFetcher {
   private final int partition;
   private final MissingOffsets missingOffsets;
   private final ReplacementCheck replacementCheck;
+  private final LostMarkerCheck lostMarkerCheck = new LostMarkerCheck();
   private long nextOffset;
   private int unreadableCount;
   private boolean hasFailed;
@@ -90,10 +91,8 @@ public final class PartitionFetcher {
         .metadata()
         .resolveLeader(partition, hasFailed)
         .thenCompose(ignored -> sender.apply(getPosition()))
-        .thenCompose(this::handleResponse)
         .thenCompose(
-            records ->
-                replacementCheck.verifyLastBatch(this::getPosition).thenApply(ignored -> records))
+            data -> handleResponse(data).thenCompose(records -> verifyRange(data, records)))
         .whenComplete(
             (records, failure) -> {
               hasFailed =
@@ -124,6 +123,19 @@ public final class PartitionFetcher {
               if (failure != null || status == BatchStatus.MISSING) {
                 client.metadata().invalidateLeaders();
               }
+            });
+  }
+
+  private CompletableFuture<FetchedRecords> verifyRange(
+      PartitionData data, FetchedRecords records) {
+    return replacementCheck
+        .verifyLastBatch(this::getPosition)
+        .thenApply(
+            ignored -> {
+              if (missingOffsets == MissingOffsets.FAIL) {
+                lostMarkerCheck.recordResponse(data, records.toOffset());
+              }
+              return records;
             });
   }
 
@@ -173,8 +185,9 @@ public final class PartitionFetcher {
   private FetchedRecords parseRecords(PartitionData data) {
     FetchedRecords records;
     try {
-      records =
-          FetchedRecords.parseResponse(data, nextOffset, missingOffsets == MissingOffsets.FAIL);
+      boolean isInput = missingOffsets == MissingOffsets.FAIL;
+      long limitOffset = isInput ? lostMarkerCheck.findReadLimit(data, nextOffset) : Long.MAX_VALUE;
+      records = FetchedRecords.parseResponse(data, nextOffset, limitOffset, isInput);
       unreadableCount = 0;
     } catch (PermanentFailureException failure) {
       if (++unreadableCount < MAX_UNREADABLE_COUNT) {
