@@ -6,6 +6,10 @@
 
 **Cause.** The source proposed the partition's end, which lies beyond an open transaction. The rule was copied from the switch of input rules, which promises nothing about acknowledgements.
 
-**Fix.** It proposes the last stable offset. No epoch can have read beyond that either, which is all that the model of the switch needs: its end offset is the end of what can be read.
+**Fix.** The source sends its proposal only once the last stable offset has reached it. So the update returns after those transactions have ended. The offset itself is chosen as before, and the model of the switch already lets a proposal be delayed.
 
-**Test.** `AppendScheduleTest.transactionThatCommitsAfterTheUpdateIsCounted`.
+The first fix proposed the last stable offset. That gave the new plan to acknowledged records behind the open transaction, and a new `NOT NULL` column would have rejected them in every view.
+
+**Cost.** A hanging transaction delays the update until its timeout.
+
+**Test.** `AppendScheduleTest.aggregatesStartOnlyAfterATransactionThatTheyOmit`.

@@ -60,6 +60,7 @@ final class RowBuilder {
 
   private int selectedGeneration;
   private boolean lacksAggregate;
+  private boolean lacksSumCounter;
   private int originalColumnCount = Integer.MAX_VALUE;
   private final Map<Expression, SumResult> sumResults = new HashMap<>();
   private final ColumnScope scope;
@@ -99,7 +100,12 @@ final class RowBuilder {
     Expression result = new RowValue(RowValue.Part.SUM, sum);
     int countWord = RowLayout.VERSION;
     if (emptyValue == null || emptyValue != 0) {
+      boolean hadAllAggregates = !lacksAggregate;
       RowValue count = addCount(argument, filter);
+      if (hadAllAggregates && lacksAggregate) {
+        lacksAggregate = false;
+        lacksSumCounter = true;
+      }
       countWord = count.index();
       Expression hasValues =
           new Expression.Comparison(
@@ -173,12 +179,18 @@ final class RowBuilder {
   /** Makes the {@code add} methods use {@code generation}. */
   void selectGeneration(int generation) {
     selectedGeneration = generation;
+    lacksSumCounter = false;
     lacksAggregate = false;
   }
 
   /** Returns whether the selected generation is closed, and an {@code add} method has failed. */
   boolean lacksAggregate() {
     return lacksAggregate;
+  }
+
+  /** Returns whether the selected generation has a sum, but cannot tell if that has no values. */
+  boolean lacksSumCounter() {
+    return lacksSumCounter;
   }
 
   RowLayout buildLayout() {

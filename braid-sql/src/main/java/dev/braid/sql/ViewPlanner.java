@@ -154,6 +154,11 @@ final class ViewPlanner {
     for (int generation = 0; ; generation++) {
       row.selectGeneration(generation);
       TypedExpression value = outputTranslator.translateValue(output);
+      if (!row.lacksAggregate() && row.lacksSumCounter()) {
+        throw output.createError(
+            output.quoteText()
+                + " needs to know whether a SUM is NULL, but the view has stored that sum only as COALESCE(SUM(...), 0); use that form here too");
+      }
       if (!row.lacksAggregate()) {
         return value;
       }

@@ -23,6 +23,7 @@ import java.util.Objects;
 final class PartitionClock {
   private static final int SAMPLE_SIZE = 5;
 
+  private final int view;
   private final Map<InputRules, EventTimeDecoder> decoders = new EnumMap<>(InputRules.class);
 
   /** The times of the last records, oldest first. */
@@ -31,10 +32,8 @@ final class PartitionClock {
   private long timeMillis;
   private long lastOffset = EventTime.NO_OFFSET;
 
-  PartitionClock(JobPlan plan, WindowPlan window, StoredClock stored) {
-    for (InputRules rules : InputRules.values()) {
-      decoders.put(rules, new EventTimeDecoder(plan, window, rules));
-    }
+  PartitionClock(int view, StoredClock stored) {
+    this.view = view;
     timeMillis = stored.timeMillis();
     sample = new LongArrayList(stored.sampleMillis());
   }
@@ -43,9 +42,25 @@ final class PartitionClock {
     return new StoredClock(timeMillis, sample.toLongArray());
   }
 
-  /** Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code batches}. */
+  /**
+   * Takes the last times among the offsets {@code [fromOffset, toOffset)} of {@code batches}. It
+   * evaluates nothing for a dropped view, whose functions may be gone.
+   */
   void observeRecords(
-      List<RecordBatch> batches, PartitionRules rules, long fromOffset, long toOffset) {
+      JobPlan plan,
+      List<RecordBatch> batches,
+      PartitionRules rules,
+      long fromOffset,
+      long toOffset) {
+    if (plan.views().get(view).isDropped()) {
+      return;
+    }
+    if (decoders.isEmpty()) {
+      WindowPlan window = Objects.requireNonNull(plan.views().get(view).window());
+      for (InputRules version : InputRules.values()) {
+        decoders.put(version, new EventTimeDecoder(plan, window, version));
+      }
+    }
     int previousSize = sample.size();
     for (int index = batches.size() - 1; index >= 0; index--) {
       insertTimes(batches.get(index), rules, fromOffset, toOffset, previousSize);

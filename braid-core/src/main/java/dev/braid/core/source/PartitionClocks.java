@@ -22,13 +22,12 @@ final class PartitionClocks {
   PartitionClocks(TaskContext context, List<StoredClock> stored) {
     this.context = context;
     JobPlan plan = context.getTopology().plan();
-    for (ViewPlan view : plan.views()) {
-      view.findExpiringWindow()
-          .ifPresent(
-              window -> {
-                viewNames.add(view.name());
-                clocks.add(new PartitionClock(plan, window, stored.get(clocks.size())));
-              });
+    for (int index = 0; index < plan.views().size(); index++) {
+      ViewPlan view = plan.views().get(index);
+      if (view.findExpiringWindow().isPresent()) {
+        viewNames.add(view.name());
+        clocks.add(new PartitionClock(index, stored.get(clocks.size())));
+      }
     }
   }
 
@@ -43,7 +42,8 @@ final class PartitionClocks {
     }
     PartitionRules rules = PartitionRules.of(context.getTopology(), context.getId().index());
     List<RecordBatch> batches = records.listBatches(fromOffset, toOffset);
-    clocks.forEach(clock -> clock.observeRecords(batches, rules, fromOffset, toOffset));
+    JobPlan plan = context.getTopology().plan();
+    clocks.forEach(clock -> clock.observeRecords(plan, batches, rules, fromOffset, toOffset));
   }
 
   /** Returns the {@link PartitionMonitor.TimeMark#eventMillis} of a new mark. */

@@ -46,10 +46,14 @@ final class RuleSwitch {
     if (rules.findAwaitedSwitch() < 0) {
       return;
     }
+    long endOffset = offsets.endOffset();
     if (proposedOffset == NO_PROPOSAL) {
-      // An aggregate has to count an open transaction, which is acknowledged only at its commit.
-      long endOffset = rules.isSwitchPending() ? offsets.endOffset() : offsets.stableOffset();
       proposedOffset = Math.max(endOffset, position);
+    }
+    // A transaction is acknowledged at its commit, so the aggregates begin only after the open
+    // ones.
+    if (!rules.isSwitchPending() && offsets.stableOffset() < Math.min(proposedOffset, endOffset)) {
+      return;
     }
     onProposal.accept(
         new SwitchProposal(

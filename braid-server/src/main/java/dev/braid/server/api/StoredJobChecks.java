@@ -106,10 +106,16 @@ final class StoredJobChecks {
     }
   }
 
-  /** Checks that views that start at {@code startOffsets} start no later than {@code job}. */
+  /**
+   * Checks that views that start at {@code startOffsets} start no later than any view of {@code
+   * job}.
+   */
   static void checkStartOffsets(JobTopology job, List<Long> startOffsets) {
     for (int index = 0; index < startOffsets.size(); index++) {
-      long jobOffset = job.input().startOffsets().get(index);
+      long jobOffset = Long.MAX_VALUE;
+      for (int group : job.listActiveGroups()) {
+        jobOffset = Math.min(jobOffset, job.getGroup(group).startOffsets().get(index));
+      }
       if (startOffsets.get(index) > jobOffset) {
         throw createPartialTotalsRefusal(
             job,

@@ -56,6 +56,19 @@ class AddedViewTest {
   }
 
   @Test
+  void addedViewMustStartAsEarlyAsEveryOtherView() throws JobFileException {
+    JobTopology first =
+        createStatus(JobCompiler.compileJob(FIRST_SQL, Map.of()), List.of()).topology();
+    JobTopology updated = applyUpdate(first, UPDATED_SQL);
+    JobTopology job =
+        updated.withStages(
+            updated.plan(), List.of(1000L), updated.results(), updated.addedGroups());
+
+    assertThatThrownBy(() -> StoredJobChecks.checkStartOffsets(job, List.of(900L)))
+        .hasMessageContaining("offsets 0 to 899 of partition 0");
+  }
+
+  @Test
   void strictViewChecksAStoredViewInTheCurrentDialect() throws JobFileException, IOException {
     JobPlan current = JobCompiler.compileJob(FIRST_SQL, Map.of());
     StoredView earlierView =

@@ -103,6 +103,20 @@ class OutputChangesTest {
   }
 
   @Test
+  void columnOverASumWithoutACounterIsRefusedUnlessItHasTheSameDefault() throws Exception {
+    String sql = SQL.replace("SUM(n)", "COALESCE(SUM(n), 0)");
+    JobTopology job =
+        createJob().withPlan(JobCompiler.compileJob(sql.formatted(""), Map.of(), null));
+
+    assertThatThrownBy(() -> applyUpdate(job, sql.formatted(", SUM(n) / COUNT(*) AS x")))
+        .hasMessageContaining("use that form here too");
+    assertThat(
+            AppendReport.describeAppends(
+                applyUpdate(job, sql.formatted(", COALESCE(SUM(n), 0) / COUNT(*) AS x"))))
+        .isEmpty();
+  }
+
+  @Test
   void countOfANewNotNullColumnOmitsTheEarlierEvents() throws Exception {
     String sql = SQL.replace("n BIGINT", "n BIGINT, tax BIGINT NOT NULL");
     JobTopology job = startAt(applyUpdate(createJob(), sql.formatted(", COUNT(tax) AS x")), 2);

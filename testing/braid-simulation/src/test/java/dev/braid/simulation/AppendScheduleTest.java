@@ -65,15 +65,21 @@ class AppendScheduleTest {
   }
 
   @Test
-  void transactionThatCommitsAfterTheUpdateIsCounted() {
+  void aggregatesStartOnlyAfterATransactionThatTheyOmit() {
     job.runWithLoad(SECOND);
     job.simulation.getProducer().produceEvent(0, List.of(job.key), /* isTransactional= */ true);
+    long endOffset = job.getInputLog().getEndOffset();
 
     appendAggregates();
-    runUntilComplete();
+    job.simulation.runFor(5 * SECOND);
+    assertThat(getLastSwitch().isPreparing()).isFalse();
+    assertThat(getLastSwitch().isComplete()).isFalse();
     job.simulation.getProducer().endTransaction(0, /* isCommitted= */ true);
+    runUntilComplete();
+    job.produceKeyEvents(1);
     job.assertConverges();
 
+    assertThat(getLastSwitch().getOffset(0)).isEqualTo(endOffset);
     assertThat(readAppendedCount()).isOne();
   }
 
