@@ -34,6 +34,9 @@ public final class PortRanges {
 
   private static final int MAX_ATTEMPT_COUNT = 1000;
 
+  /** Processes with different values of java.io.tmpdir still share the ports. */
+  private static final Path SHARED_DIRECTORY = Path.of("/tmp");
+
   private PortRanges() {}
 
   /**
@@ -76,10 +79,11 @@ public final class PortRanges {
 
   /** Returns the first of the next {@code portCount} ports, which other programs may be using. */
   private static synchronized int takeNextRange(int portCount) throws IOException {
-    Path cursorFile =
-        Path.of(
-            System.getProperty("java.io.tmpdir"),
-            ".braid-next-port-" + System.getProperty("user.name"));
+    Path directory =
+        Files.isWritable(SHARED_DIRECTORY)
+            ? SHARED_DIRECTORY
+            : Path.of(System.getProperty("java.io.tmpdir"));
+    Path cursorFile = directory.resolve(".braid-next-port-" + System.getProperty("user.name"));
     try (FileChannel file =
             FileChannel.open(cursorFile, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS);
         FileLock unused = file.lock()) {

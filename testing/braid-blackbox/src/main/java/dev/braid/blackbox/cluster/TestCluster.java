@@ -227,6 +227,8 @@ public final class TestCluster implements AutoCloseable {
         List.of(
             "@" + Path.of(home, "bin/lib/node-jvm.options").toAbsolutePath(),
             "-Xmx" + heapMebibytes + "m",
+            // As in a local cluster. Otherwise each node sizes its threads for the whole machine.
+            "-XX:ActiveProcessorCount=2",
             "dev.braid.cli.Braid",
             role,
             "--id=" + id,

@@ -59,7 +59,8 @@ class ArraysIT {
     braid.runCommand("submit", "carts.sql", "--parallelism", "4").expectSuccess();
     sendCarts();
     waitUntilExact();
-    assertThat(getStatus().get("hot_keys").toString()).contains("sale");
+    Polling.waitUntilAsserted(
+        () -> assertThat(getStatus().get("hot_keys").toString()).contains("sale"));
 
     sendCarts();
     CLUSTER.openNodes().killNode("worker-0");

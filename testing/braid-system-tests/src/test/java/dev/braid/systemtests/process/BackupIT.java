@@ -20,7 +20,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class BackupIT extends CountingJobFixture {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1");
+      new TestCluster(
+          "--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1 --no-rebalance");
 
   private static final List<String> KEYS =
       IntStream.range(0, 50_000)

@@ -26,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class FencingIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--workers 3 --partitions 2 --worker-memory 256m --worker-threads 1");
+      new TestCluster(
+          "--workers 3 --partitions 2 --worker-memory 256m --worker-threads 1 --no-rebalance");
 
   private static final MainJob JOB = new MainJob(CLUSTER);
   private static final String PROOF_LOG_TEXT = "is proved to have ended";

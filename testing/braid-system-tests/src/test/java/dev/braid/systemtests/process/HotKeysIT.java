@@ -68,7 +68,10 @@ class HotKeysIT {
     topics.sendCompressedValues(
         "windows", 1, WINDOW_COUNT * EVENTS_PER_WINDOW, HotKeysIT::formatWindowVisit);
     assertExactWindows();
-    assertThat(CLUSTER.openNodes().openClient().getJob("windows").get("hot_keys")).isNotEmpty();
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(CLUSTER.openNodes().openClient().getJob("windows").get("hot_keys"))
+                .isNotEmpty());
 
     CLUSTER.openNodes().killNode("worker-0");
     CLUSTER.runClusterCommand("up").expectSuccess();

@@ -30,11 +30,8 @@ class LongKeysIT {
         .contains("40 tasks");
 
     for (String topic : List.of("seller-counters", "item-counters")) {
-      Polling.waitUntilAsserted(
-          () ->
-              assertThat(countKeys(topics, topic))
-                  .as("keys with a row in %s", topic)
-                  .isEqualTo(KEY_COUNT));
+      Polling.waitUntilCount(
+          "keys with a row in " + topic, KEY_COUNT, () -> countKeys(topics, topic));
     }
     assertThat(CLUSTER.openWorkerClients()).hasSize(1);
   }

@@ -13,6 +13,8 @@ import dev.braid.cli.cluster.NodeRole;
 import dev.braid.cli.load.KafkaEventWriter.Partitioning;
 import dev.braid.cli.pollenfeed.TaskSnapshot;
 import dev.braid.systemtests.process.MainJob.Load;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MainJobIT {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2");
+      new TestCluster(
+          "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2 --no-rebalance");
 
   private static final MainJob JOB = new MainJob(CLUSTER);
 
@@ -60,13 +63,22 @@ class MainJobIT {
     Runnable countAssertion =
         () -> assertThat(client.getJob(NAME).path("rejected_count").asLong()).isEqualTo(3);
     Polling.waitUntilAsserted(countAssertion);
-    JsonNode status = CLUSTER.getScript().runCommand("status", NAME, "--json").expectJson();
+    Polling.waitUntilAsserted(() -> assertRejectedRecords(offsets));
 
     CLUSTER.getScript().runCommand("restart", NAME, "source-1").expectSuccess();
     JOB.sendEvents(3, 5_000, Partitioning.ROUND_ROBIN);
 
     JOB.assertExactTotals();
     Polling.waitUntilAsserted(countAssertion);
+  }
+
+  private static void assertRejectedRecords(long[] offsets) {
+    JsonNode status;
+    try {
+      status = CLUSTER.getScript().runCommand("status", NAME, "--json").expectJson();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
     assertThat(status.get("rejected_records"))
         .allMatch(record -> record.get("partition").asInt() == 1)
         .allMatch(record -> !record.get("reason").asText().isBlank())
@@ -104,15 +116,19 @@ class MainJobIT {
               .filter(key -> !client.getPath(NAME, "sellers", key).owner().equals(owner))
               .toList();
 
-      client.restartTask(NAME, owner, Duration.ofSeconds(10));
-
-      // The first new version may be from before the restart.
-      monitor.waitForNewVersions(otherKeys);
-      monitor.waitForNewVersions(otherKeys);
-      assertThat(
-              client.getRows(NAME, "sellers", List.of(load.getCelebrity()), Duration.ofMillis(100)))
-          .singleElement()
-          .matches(result -> result.status().equals("unavailable"));
+      client.restartTask(NAME, owner, Polling.TIMEOUT.multipliedBy(5));
+      try {
+        // The first new version may be from before the restart.
+        monitor.waitForNewVersions(otherKeys);
+        monitor.waitForNewVersions(otherKeys);
+        assertThat(
+                client.getRows(
+                    NAME, "sellers", List.of(load.getCelebrity()), Duration.ofMillis(100)))
+            .singleElement()
+            .matches(result -> result.status().equals("unavailable"));
+      } finally {
+        client.restartTask(NAME, owner, Duration.ZERO);
+      }
       JOB.assertOnlyTasksRestart(Set.of(owner), before);
     }
     JOB.assertExactTotals();

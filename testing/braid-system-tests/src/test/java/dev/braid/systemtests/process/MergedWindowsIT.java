@@ -99,8 +99,11 @@ class MergedWindowsIT {
     braid.runCommand("submit", "recent.sql", "--parallelism", "6").expectSuccess();
     sendEvents();
     waitUntilExact();
-    assertThat(CLUSTER.openWorkerClients().get(1).getJob("recent").get("hot_keys").toString())
-        .contains("item-0");
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(
+                    CLUSTER.openWorkerClients().get(1).getJob("recent").get("hot_keys").toString())
+                .contains("item-0"));
 
     AtomicBoolean isFinished = new AtomicBoolean();
     CompletableFuture<Void> monitor = CompletableFuture.runAsync(() -> monitorVersions(isFinished));

@@ -20,7 +20,7 @@ class MinioClusterIT {
   static final TestCluster CLUSTER =
       new TestCluster(
           () ->
-              "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2 "
+              "--workers 3 --partitions 4 --worker-memory 512m --worker-threads 2 --no-rebalance "
                   + MINIO.formatClusterOptions());
 
   @Test

@@ -30,7 +30,8 @@ class OperationsIT {
 
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--workers 3 --partitions 2 --worker-memory 512m --worker-threads 1");
+      new TestCluster(
+          "--workers 3 --partitions 2 --worker-memory 512m --worker-threads 1 --no-rebalance");
 
   private static MainJob job;
 

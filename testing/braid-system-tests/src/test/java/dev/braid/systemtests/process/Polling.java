@@ -1,7 +1,13 @@
 package dev.braid.systemtests.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.cli.Deadline;
+import dev.braid.cli.client.ApiException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 
 /** Waits for what other processes do. The timeout only ends a test that has failed. */
 final class Polling {
@@ -19,7 +25,33 @@ final class Polling {
         if (!deadline.waitForRetry()) {
           throw failure;
         }
+      } catch (ApiException failure) {
+        // A client gives up after 15 s, which must not shorten this wait.
+        if (!isUnavailable(failure) || !deadline.waitForRetry()) {
+          throw failure;
+        }
       }
     }
+  }
+
+  /** For work that is bound by the CPU. The timeout starts again whenever the count has risen. */
+  static void waitUntilCount(String description, int expectedCount, IntSupplier counter) {
+    AtomicInteger count = new AtomicInteger();
+    while (count.get() < expectedCount) {
+      int previousCount = count.get();
+      waitUntilAsserted(
+          () -> {
+            count.set(counter.getAsInt());
+            assertThat(count.get())
+                .as("%s, of %d", description, expectedCount)
+                .isGreaterThan(previousCount);
+          });
+    }
+    assertThat(count.get()).as(description).isEqualTo(expectedCount);
+  }
+
+  private static boolean isUnavailable(ApiException failure) {
+    return failure.getStatusCode() == ApiException.UNREACHABLE
+        || failure.getStatusCode() == HttpURLConnection.HTTP_UNAVAILABLE;
   }
 }

@@ -73,8 +73,10 @@ class RankingsIT {
     braid.runCommand("submit", "shop.sql", "--parallelism", "4").expectSuccess();
     sendRandomSales();
     waitUntilExact();
-    assertThat(CLUSTER.openWorkerClients().get(1).getJob("shop").get("hot_keys").toString())
-        .contains("s-0", "i-0");
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(CLUSTER.openWorkerClients().get(1).getJob("shop").get("hot_keys").toString())
+                .contains("s-0", "i-0"));
 
     sendRandomSales();
     CLUSTER.openNodes().killNode("worker-0");

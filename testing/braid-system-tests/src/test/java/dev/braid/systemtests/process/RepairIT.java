@@ -26,7 +26,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RepairIT extends CountingJobFixture {
   @RegisterExtension
   static final TestCluster CLUSTER =
-      new TestCluster("--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1");
+      new TestCluster(
+          "--workers 2 --coordinators 1 --worker-memory 512m --worker-threads 1 --no-rebalance");
 
   RepairIT() {
     super(CLUSTER);

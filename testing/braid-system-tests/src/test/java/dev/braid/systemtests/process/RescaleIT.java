@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.client.BraidClient;
 import dev.braid.systemtests.process.MainJob.Load;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -35,10 +36,13 @@ class RescaleIT {
 
     try (Load load = job.startSteadyLoad(1);
         VersionMonitor monitor = job.monitorVersions(load)) {
+      // A held parent keeps the rescale from ending before the kill.
+      client.restartTask(NAME, "aggregate-items-0", Polling.TIMEOUT.multipliedBy(5));
       client.rescaleJob(NAME, before.get("instance").asText(), parallelism);
       Polling.waitUntilAsserted(
           () -> assertThat(client.getJob(NAME).at("/rescale/split_count").asInt()).isPositive());
       CLUSTER.openNodes().killNode("worker-1");
+      client.restartTask(NAME, "aggregate-items-0", Duration.ZERO);
 
       JsonNode after =
           CLUSTER
@@ -51,7 +55,7 @@ class RescaleIT {
           .filteredOn(task -> task.kind().equals("aggregate"))
           .hasSize(2 * parallelism);
       monitor.waitForNewVersions(load.listBusiestSellers());
-      assertThat(client.getJob(NAME).get("hot_keys")).isNotEmpty();
+      Polling.waitUntilAsserted(() -> assertThat(client.getJob(NAME).get("hot_keys")).isNotEmpty());
     }
     job.assertExactTotals(List.of(client));
   }

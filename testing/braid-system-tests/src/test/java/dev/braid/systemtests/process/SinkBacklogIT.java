@@ -49,8 +49,11 @@ class SinkBacklogIT {
                 .isNotNull());
 
     client.restartTask(JOB, SINK, Duration.ZERO);
+    waitForEndOffset(0);
+    // A request between the next wait and the kill could outlast the sink's remaining rows.
+    String worker = findSink().worker();
     waitForEndOffset(KEY_COUNT / 2);
-    CLUSTER.openNodes().killNode(findSink().worker());
+    CLUSTER.openNodes().killNode(worker);
     assertThat(topics.readEndOffset(RESULT_TOPIC))
         .as("end offset after the kill")
         .isLessThan(KEY_COUNT);

@@ -54,8 +54,10 @@ class StoreOutageIT {
   private static void clickEveryKey(Topics topics, int expectedClickCount) throws Exception {
     topics.sendCompressedValues("events", 2, KEY_COUNT, StoreOutageIT::formatEvent);
     for (String topic : List.of("seller-counters", "item-counters")) {
-      Polling.waitUntilAsserted(
-          () -> assertThat(countKeys(topics, topic, expectedClickCount)).isEqualTo(KEY_COUNT));
+      Polling.waitUntilCount(
+          "current keys in " + topic,
+          KEY_COUNT,
+          () -> countKeys(topics, topic, expectedClickCount));
     }
   }
 

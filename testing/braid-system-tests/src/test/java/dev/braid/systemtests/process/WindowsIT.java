@@ -95,7 +95,8 @@ class WindowsIT {
   @Order(Order.DEFAULT + 1)
   void resultTopicHasEveryWindowOfTheBacklogAndLateEventsAreCountedOnceThroughARestart()
       throws Exception {
-    assertThat(getStatus().get("expired_count").asText()).isEqualTo("0");
+    Polling.waitUntilAsserted(
+        () -> assertThat(getStatus().get("expired_count").asText()).isEqualTo("0"));
 
     openTopics().sendValues("events", 0, Collections.nCopies(5000, formatEvent("a/b", 0)));
     CLUSTER.openNodes().findProcess("worker-0").orElseThrow().destroyForcibly();
@@ -109,8 +110,10 @@ class WindowsIT {
         .isEqualTo(EXPECTED_ROWS);
     assertThat(sendGet("/metrics").body())
         .contains("braid_task_expired_events{job_name=\"hours\",kind=\"aggregate\"} 10000");
-    assertThat(CLUSTER.getScript().runCommand("status", "hours").expectSuccess())
-        .contains("EXPIRED_COUNT", "10000");
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(CLUSTER.getScript().runCommand("status", "hours").expectSuccess())
+                .contains("EXPIRED_COUNT", "10000"));
     assertThat(sendGet("/v1/jobs/hours/views/days/windows?until=2020-01-01").body())
         .contains("\"events\":" + (EVENT_COUNT + 5000));
   }
