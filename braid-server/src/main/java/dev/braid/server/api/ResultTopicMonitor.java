@@ -137,6 +137,14 @@ public final class ResultTopicMonitor implements AutoCloseable {
         .anyMatch(job -> job.topology().input().listTopicIds().contains(topic.topicId()));
   }
 
+  /**
+   * The topic of a job with DISTINCT ON is a log of events, which may expire like any other input.
+   * Its owners keep no record that a rewrite could use.
+   */
+  private static boolean mustRetainRecords(JobTopology job) {
+    return !job.plan().deduplicates();
+  }
+
   private static CompletableFuture<Boolean> runCheck(TopicCheck check, Executor executor) {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -153,6 +161,9 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * Returns whether a topic has lost records since its last rewrite, even those of expired rows.
    */
   private boolean hasDeletedRecords(JobTopology job) throws TopicException {
+    if (!mustRetainRecords(job)) {
+      return false;
+    }
     for (int sink : job.plan().listActiveSinks()) {
       if (findDeletedRows(job, sink, millis -> true).isPresent()) {
         return true;
@@ -385,8 +396,7 @@ public final class ResultTopicMonitor implements AutoCloseable {
    * which makes them compare every row with the topic.
    */
   private Optional<Deletion> checkTopic(JobTopology job, int sinkIndex) throws TopicException {
-    if (job.plan().deduplicates()) {
-      // Its topic is a log of events, which may expire like any other input.
+    if (!mustRetainRecords(job)) {
       return Optional.empty();
     }
     String topicId = job.results().get(sinkIndex).topicId();

@@ -56,7 +56,8 @@ class DeduplicationIT {
     assertThat(braid.runCommand("get", "deduplication", "unique_events", "1").expectFailure())
         .contains("only from its result topic");
 
-    // The topic's retention passes while the job is cancelled.
+    // The topic's retention passes for an old record, and for all while the job is cancelled.
+    topics.deleteRecords(TOPIC, Map.of(0, 1L));
     braid.runCommand("cancel", "deduplication").expectSuccess();
     topics.deleteRecords(TOPIC, Map.of(0, topics.readEndOffset(TOPIC)));
     sendPayments();
