@@ -472,6 +472,8 @@ so it expects that after 3.75 s, and then for as long as before.
 That is stricter for fast clocks and weaker for slow ones, so a scripted test checks a [backward step](bugs/id-expires-before-its-copy-is-compared.md) on one worker.
 A second reader agreed with that bound: an id that a slow clock stamps and a fast one expires is early by the sum of their errors.
 
+That bound is gone since ids are [stamped with the coordinators' time too](bugs/slow-clock-expires-ids-early.md). The checker tolerates only an error that a worker shares with a majority of the coordinators.
+
 ## The count of expired events at a split
 
 `ExpiryChecker` lets a task's count fall when that task is split by a rescale. A second reader (a model) [accepts it](final-check.md#second-reading).

@@ -322,9 +322,12 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         || (outputs.length > 0 && isDeliveringRows())) {
       return progress;
     }
-    return Arrays.stream(outputs).anyMatch(SinkOutput::hasUnconfirmedRows)
-        ? FinalCheckpoint.DELIVERY_BLOCKED
-        : FinalCheckpoint.DELIVERED;
+    if (Arrays.stream(outputs).anyMatch(SinkOutput::hasUnconfirmedRows)) {
+      return FinalCheckpoint.DELIVERY_BLOCKED;
+    }
+    return Arrays.stream(outputs).allMatch(SinkOutput::prepareFinalBackup)
+        ? FinalCheckpoint.DELIVERED
+        : FinalCheckpoint.PENDING;
   }
 
   @Override

@@ -327,7 +327,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
   }
 
   boolean hasUnsavedIds() {
-    return writtenIds != null && writtenIds.needsCheckpoint();
+    return writtenIds != null && writtenIds.needsCheckpoint(this::sumScanOffsets);
+  }
+
+  /** Returns false while a stopping view with DISTINCT ON saves its last confirmations. */
+  boolean prepareFinalBackup() {
+    return writtenIds == null || writtenIds.prepareFinalBackup(sumScanOffsets());
   }
 
   boolean hasUnconfirmedRows() {
@@ -406,7 +411,7 @@ final class SinkOutput implements UnconfirmedRows.Table {
     }
     spilledRows.handleCapture();
     if (writtenIds != null) {
-      writtenIds.handleCapture();
+      writtenIds.handleCapture(sumScanOffsets());
     }
     return new StoredSink(edges, fill == null ? null : fill.captureState());
   }
@@ -576,6 +581,12 @@ final class SinkOutput implements UnconfirmedRows.Table {
     return rejectedRows.listKeys().stream()
         .filter(key -> findEdge(key, 0, key.length) == edge)
         .toList();
+  }
+
+  private long sumScanOffsets() {
+    return IntStream.range(0, sender.getEdgeCount())
+        .mapToLong(edge -> Arrays.stream(rows.computeScanOffsets(edge)).sum())
+        .sum();
   }
 
   private long countRows() {

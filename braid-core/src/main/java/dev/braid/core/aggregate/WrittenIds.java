@@ -10,6 +10,7 @@ import dev.braid.state.LazyTable;
 import dev.braid.state.TaskStore;
 import dev.braid.state.table.Blobs;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class WrittenIds {
   /** A successor may restore either of the last two checkpoints (R11). */
   private static final int RETAINED_CHECKPOINT_COUNT = 2;
 
+  private static final long NO_OFFSETS = -1;
+
+  private final TaskContext context;
   private final TaskStore store;
   private final LazyTable table;
   private final Clock clock;
@@ -43,11 +47,24 @@ final class WrittenIds {
 
   private int missingCheckpointCount;
 
+  /** The sum of the scan offsets in the last checkpoint of this epoch. */
+  private long capturedOffsetSum = NO_OFFSETS;
+
+  /** The backup that {@link #prepareFinalBackup} has requested, and the sum of its scan offsets. */
+  private long finalSequence;
+
+  private long finalOffsetSum = NO_OFFSETS;
+
   private WrittenIds(
-      TaskStore store, Clock clock, OwnedRowLayout layout, RecordCopy copy, SentRows sentRows) {
+      TaskContext context,
+      TaskStore store,
+      OwnedRowLayout layout,
+      RecordCopy copy,
+      SentRows sentRows) {
+    this.context = context;
     this.store = store;
     this.table = store.getLazyTable();
-    this.clock = clock;
+    this.clock = context.getServices().clock();
     retentionMillis = copy.retentionMillis();
     writtenWord = layout.view().getExtremumWord(0);
     markWord = layout.view().getWidth();
@@ -67,14 +84,7 @@ final class WrittenIds {
     return plan.views()
         .get(view)
         .findRecordCopy()
-        .map(
-            copy ->
-                new WrittenIds(
-                    store,
-                    context.getServices().clock(),
-                    OwnedRowLayout.of(plan, view),
-                    copy,
-                    sentRows))
+        .map(copy -> new WrittenIds(context, store, OwnedRowLayout.of(plan, view), copy, sentRows))
         .orElse(null);
   }
 
@@ -85,8 +95,9 @@ final class WrittenIds {
 
   /** Marks the ids of the edge's frame as written, except for {@code rejectedRows}. */
   void recordConfirmation(int edge, List<RejectedRow> rejectedRows) {
-    // After a backward step of the clock, its time could already be below the horizon.
-    long writtenMillis = Math.max(clock.getWallMillis(), horizonMillis + retentionMillis);
+    // After a backward step of the clocks, their time could already be below the horizon.
+    long writtenMillis =
+        Math.max(context.getLease().getLatestWallMillis(), horizonMillis + retentionMillis);
     confirmation[writtenWord + 1] = writtenMillis;
     sentRows.confirmRows(
         edge,
@@ -115,13 +126,35 @@ final class WrittenIds {
     }
   }
 
-  /** Confirmations change rows, so they need checkpoints also after the input has ended. */
-  boolean needsCheckpoint() {
-    return missingCheckpointCount > 0 || store.hasExpiredObjects();
+  /**
+   * Confirmations change rows, so they need checkpoints also after the input has ended. So do scan
+   * offsets that have passed a transaction marker or another owner's record: once Kafka has deleted
+   * that, a scan from before it would stop the sink.
+   */
+  boolean needsCheckpoint(LongSupplier scanOffsetSum) {
+    return missingCheckpointCount > 0
+        || store.hasExpiredObjects()
+        || scanOffsetSum.getAsLong() != capturedOffsetSum;
   }
 
-  void handleCapture() {
+  void handleCapture(long scanOffsetSum) {
+    if (scanOffsetSum != capturedOffsetSum) {
+      capturedOffsetSum = scanOffsetSum;
+      missingCheckpointCount = RETAINED_CHECKPOINT_COUNT;
+    }
     missingCheckpointCount = Math.max(0, missingCheckpointCount - 1);
+  }
+
+  /**
+   * Returns whether both checkpoints and the backup have the scan offsets, or asks for that. The
+   * topic's retention may then pass while the job is stopped. No row may be unconfirmed.
+   */
+  boolean prepareFinalBackup(long scanOffsetSum) {
+    if (scanOffsetSum != finalOffsetSum && context.areFinalWritesPermitted()) {
+      finalOffsetSum = scanOffsetSum;
+      finalSequence = store.getBackup().requestFreshBackup();
+    }
+    return scanOffsetSum == finalOffsetSum && store.getBackup().hasBackup(finalSequence);
   }
 
   /** A newer entry may subtract the row's mark, and would then cancel that of a later copy. */

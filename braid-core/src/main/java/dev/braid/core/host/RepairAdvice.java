@@ -38,13 +38,19 @@ final class RepairAdvice {
                   .formatted(job.name(), job.getTaskName(task), lossAdvice);
           case TOPIC_CHANGED ->
               task.kind() == TaskKind.SINK
-                  ? "To write all rows to a new topic, delete the topic if it exists, then run "
-                      + repair
+                  ? describeNewResultTopic(job, repair)
                   : "To continue with a new topic of that name, run `braid repair %s --accept-loss --resume-from OFFSETS`"
                       .formatted(job.name());
         };
     String message = String.valueOf(failure.getMessage());
     // The cause of a stored input loss already has the advice.
     return message.endsWith(advice) ? message : "%.600s. %s".formatted(message, advice);
+  }
+
+  private static String describeNewResultTopic(JobTopology job, String repairCommand) {
+    return job.plan().deduplicates()
+        ? RepairRefusedException.describeNewJob(job)
+        : "To write all rows to a new topic, delete the topic if it exists, then run "
+            + repairCommand;
   }
 }

@@ -76,4 +76,17 @@ final class CoordinatorClocks {
             .toArray();
     return times.length < majorityCount ? 0 : Math.max(0, times[times.length - majorityCount]);
   }
+
+  /** Implements {@link Lease#getLatestWallMillis}. */
+  long getLatestWallMillis() {
+    long maxOffsetMillis =
+        ranges.stream()
+            .mapToLong(OffsetRange::maxMillis)
+            .sorted()
+            .limit(majorityCount)
+            .max()
+            .orElse(Long.MIN_VALUE / 2);
+    return Math.max(
+        clock.getWallMillis(), Math.floorDiv(clock.getNanos(), NANOS_PER_MILLI) + maxOffsetMillis);
+  }
 }

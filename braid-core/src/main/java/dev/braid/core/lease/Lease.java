@@ -15,4 +15,10 @@ public interface Lease {
    * (R13).
    */
   long getConfirmedWallMillis();
+
+  /**
+   * Returns the worker's wall time, or the coordinators' if a majority of their clocks may have
+   * passed it. So no single clock puts it into the past. A retention counts from it (R17).
+   */
+  long getLatestWallMillis();
 }

@@ -68,6 +68,11 @@ public final class MajorityLease implements Lease {
     return coordinatorClocks.getConfirmedWallMillis();
   }
 
+  @Override
+  public long getLatestWallMillis() {
+    return coordinatorClocks.getLatestWallMillis();
+  }
+
   /**
    * Takes the wall time at which {@code slot} has granted the heartbeat sent at {@code sendTime}.
    */

@@ -13,6 +13,10 @@ public final class RepairRefusedException extends IllegalArgumentException {
 
   /** Returns the advice for a job that has lost published events. */
   public static String describeNewJob(JobTopology job) {
+    if (job.plan().deduplicates()) {
+      return "To continue, run `braid cancel %s --force`, then submit a new job with a new result topic and a start_from"
+          .formatted(job.name());
+    }
     return "To continue as a new job, run `braid cancel %1$s --force`, then `braid submit JOB.sql --name NEW --from %1$s --accept-loss`"
         .formatted(job.name());
   }

@@ -543,6 +543,10 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
                   scheduleConfirmation(open, confirmationNanos);
                 }
               }
+              if (isStopping && context.getTopology().plan().deduplicates()) {
+                // The final checkpoints of the other owners need the new position too (R17).
+                owners.sendAllStatuses();
+              }
               transitionTo(SinkState.IDLE);
             }));
   }

@@ -69,6 +69,11 @@ public final class WarmUpJob implements WarmUp {
         public long getConfirmedWallMillis() {
           return 1;
         }
+
+        @Override
+        public long getLatestWallMillis() {
+          return 1;
+        }
       };
 
   private enum Phase {

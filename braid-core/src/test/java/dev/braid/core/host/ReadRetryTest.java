@@ -291,6 +291,11 @@ class ReadRetryTest {
     public long getConfirmedWallMillis() {
       return 1;
     }
+
+    @Override
+    public long getLatestWallMillis() {
+      return 1;
+    }
   }
 
   private static final class Placement implements JobPlacement {

@@ -219,6 +219,11 @@ class TaskLoopsTest {
     public long getConfirmedWallMillis() {
       return 1;
     }
+
+    @Override
+    public long getLatestWallMillis() {
+      return 1;
+    }
   }
 
   private record Placement(JobTopology topology) implements JobPlacement {

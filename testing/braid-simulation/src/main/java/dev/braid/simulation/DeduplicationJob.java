@@ -39,7 +39,7 @@ final class DeduplicationJob {
     random = context.random().split();
     checker =
         new DeduplicationChecker(
-            retentionMillis, simulation.getCluster()::updateWallErrorRangeMillis);
+            retentionMillis, simulation.getCluster()::updateSharedWallErrorRangeMillis);
     try {
       plan = JobCompiler.compileJob(JOB_TEXT.formatted(retentionMillis), Map.of());
     } catch (JobFileException failure) {

@@ -5,7 +5,10 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.runtime.Callback;
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.connector.RecordSizeLimit;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.DerivedSubmission;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
@@ -13,9 +16,12 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.kafka.ResultLogs;
 import dev.braid.state.store.StoreSettings;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -96,19 +102,22 @@ class DeduplicationScheduleTest {
     assertConverges(1);
   }
 
-  /** The checker tolerates the clock's error, so the test counts the records itself. */
-  @Test
-  void idIsRetainedAfterABackwardStepOfTheOwnersClock() {
+  /** The checker tolerates an error that the coordinators share, so the test counts the records. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idIsRetainedAfterABackwardStepOfTheOwnersClock(boolean shiftsCoordinators) {
     startJob(options -> options.store = new StoreSettings(4096, 2048, 128, 100 * MILLISECOND));
     for (int index = 0; index < 60; index++) {
       ids.produceCopy("id-" + index, index % 2);
       job.simulation.runFor(100 * MILLISECOND);
     }
-    job.simulation
-        .getCluster()
-        .getProcess(job.getMachine(owner))
-        .getClock()
-        .shiftWallClock(-60_000);
+    shiftWallClock(job.getMachine(owner), -60_000);
+    if (shiftsCoordinators) {
+      job.simulation
+          .getCluster()
+          .listCoordinatorMachines()
+          .forEach(machine -> shiftWallClock(machine, -60_000));
+    }
 
     // Each id has a copy 1,500 ms later, and their number causes compactions.
     for (int index = 0; index < 1000; index++) {
@@ -119,6 +128,134 @@ class DeduplicationScheduleTest {
 
     assertConverges(1060);
     assertThat(job.countPath("id written again after its retention")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idIsRetainedAfterOneClockWasBehind(boolean isCoordinatorBehind) {
+    startJob(/* retentionMillis= */ 30_000, options -> {});
+    String machine =
+        isCoordinatorBehind
+            ? job.simulation.getCluster().listCoordinatorMachines().get(0)
+            : job.getMachine(owner);
+    shiftWallClock(machine, -60_000);
+    // A new epoch has no horizon that could bound the stamp.
+    job.restartTasks(owner);
+    assertThat(isCoordinatorBehind || job.getMachine(owner).equals(machine)).isTrue();
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+
+    shiftWallClock(machine, 60_000);
+    job.simulation.runFor(10 * SECOND);
+    ids.produceCopy(ID, 1);
+    assertConverges(1);
+  }
+
+  @Test
+  void ownerRecoversAfterTheMarkerOfAnIdleTopicIsDeleted() {
+    startJob(options -> {});
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+    job.simulation.runFor(20 * SECOND);
+    getResultLogs().appendMarkers();
+    job.restartTasks(sink);
+    job.simulation.runFor(10 * SECOND);
+
+    getResultLogs().deleteRecords();
+    job.faults.restartTask(owner, SECOND);
+    produceIds("later-", 20);
+    assertConverges(21);
+  }
+
+  /** Both owners write to one partition, and the other one has finished before {@link #owner}. */
+  @Test
+  void jobResumesAfterItsTopicHasExpiredDuringACancellation() {
+    startJob(
+        options -> {
+          options.checkpointIntervalNanos = 600 * SECOND;
+          options.resultPartitionCount = 1;
+          options.sinkTaskCount = 1;
+        });
+    produceIds("earlier-", 20);
+    assertConverges(20);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(owner));
+    ids.produceCopy(ID, 0);
+    job.runUntilHeld(frames);
+    List<Object> outcomes = new ArrayList<>();
+    CoordinatorProcess observer = job.simulation.getCluster().listCoordinators().get(2);
+    observer.callCoordinator(
+        coordinator ->
+            coordinator
+                .getCommands()
+                .cancelJob(
+                    job.simulation.getTopology().name(),
+                    CancelMode.CHECKPOINT,
+                    Callback.of(outcomes::add, outcomes::add)));
+    job.simulation.runFor(5 * SECOND);
+    frames.releaseItems();
+    job.simulation.runUntil("the cancellation ends", () -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly(true);
+
+    getResultLogs().deleteRecords();
+    produceIds("later-", 20);
+    job.simulation
+        .getTopology()
+        .listTasks()
+        .forEach(job.simulation.getCheckers().getScope()::addTask);
+    observer.callCoordinator(
+        coordinator ->
+            coordinator
+                .getCommands()
+                .resumeJob(
+                    job.simulation.getTopology(), Callback.of(outcomes::add, outcomes::add)));
+    assertConverges(41);
+  }
+
+  @Test
+  void deletionOfRecordsThatARecoveryMustCompareStopsTheSink() {
+    startJob(options -> options.checkpointIntervalNanos = 1000 * SECOND);
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+    job.simulation.getCheckers().getTaskFailure().permitFailures(sink::equals);
+
+    getResultLogs().deleteRecords();
+    job.restartTasks(owner, sink);
+
+    job.simulation.runUntil("the sink stops", () -> job.getState(sink) == TaskState.FAILED);
+    assertThat(job.simulation.getCheckers().getTaskFailure().getPermittedFailures().get(0).cause())
+        .contains("a new job with a new result topic")
+        .doesNotContain("--from");
+  }
+
+  /** Ids expire behind the topic's {@code complete_through}, so it must not pass a spilled copy. */
+  @Test
+  void endOfARestoredScanDoesNotAdvanceTheTopicsTime() {
+    startJob(
+        options -> {
+          options.spillRowCount = 4;
+          options.aggregateCount = 1;
+          options.resultPartitionCount = 1;
+          options.sinkTaskCount = 1;
+        });
+    produceIdsWhileTheSinkIsStalled("first-", 1000);
+    runUntilIdsAreWritten(700);
+    // The scan of these ids ends with higher scan offsets than it begins with.
+    produceIdsWhileTheSinkIsStalled("second-", 2000);
+    runUntilIdsAreWritten(2500);
+    job.faults.restartTask(sink, 12 * SECOND);
+    job.simulation.runFor(2 * SECOND);
+    job.restartTasks(owner);
+    assertThat(job.countPath("id written")).isLessThan(3000);
+    job.simulation.runFor(4 * SECOND);
+    produceIds("third-", 4000);
+    long producedMillis = job.simulation.getContext().getWallMillis();
+
+    job.simulation.runUntil(
+        "the topic's time passes the last ids",
+        () ->
+            job.simulation.getMonitor().listSinkBacklogs(owner).stream()
+                .anyMatch(backlog -> backlog.completeThroughMillis() > producedMillis));
+    assertThat(job.countPath("id written")).isEqualTo(7000);
   }
 
   /** An owner restores a scan of spilled rows, and spills further copies, in one of these seeds. */
@@ -150,7 +287,7 @@ class DeduplicationScheduleTest {
         .getCheckers()
         .getTaskFailure()
         .permitFailures(task -> task.kind() == TaskKind.AGGREGATE);
-    ResultLogs logs = job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), sink);
+    ResultLogs logs = getResultLogs();
     logs.electLeader(0, logs.getEndOffset(0));
 
     job.simulation.runUntil("the owner stops", () -> job.getState(owner) == TaskState.FAILED);
@@ -214,13 +351,44 @@ class DeduplicationScheduleTest {
     assertThat(SeedRun.runSeed(SeedRun.FIRST_DEDUPLICATION_SEED + index).violation()).isNull();
   }
 
+  private void produceIds(String prefix, int idCount) {
+    for (int index = 0; index < idCount; index++) {
+      ids.produceCopy(prefix + index, index % 2);
+    }
+  }
+
+  /** The owner spills all but the first few. */
+  private void produceIdsWhileTheSinkIsStalled(String prefix, int idCount) {
+    job.faults.restartTask(sink, 8 * SECOND);
+    produceIds(prefix + "queued-", 10);
+    job.simulation.runFor(5 * SECOND);
+    produceIds(prefix, idCount - 10);
+  }
+
+  private void runUntilIdsAreWritten(int idCount) {
+    job.simulation.runUntil(
+        idCount + " ids are written", () -> job.countPath("id written") >= idCount);
+  }
+
+  private ResultLogs getResultLogs() {
+    return job.simulation.getKafka().getResultLogs(job.simulation.getTopology(), sink);
+  }
+
+  private void shiftWallClock(String machine, long millis) {
+    job.simulation.getCluster().getProcess(machine).getClock().shiftWallClock(millis);
+  }
+
   private void startJob(Consumer<ScriptedJob.Options> configuration) {
+    startJob(RETENTION_MILLIS, configuration);
+  }
+
+  private void startJob(long retentionMillis, Consumer<ScriptedJob.Options> configuration) {
     job =
         new ScriptedJob(
             options -> {
               configuration.accept(options);
               options.beforeSubmission =
-                  simulation -> ids = new DeduplicationJob(simulation, RETENTION_MILLIS);
+                  simulation -> ids = new DeduplicationJob(simulation, retentionMillis);
               options.planEditor =
                   plan -> new JobPlan(ids.getPlan().source(), ids.getPlan().views(), plan.sinks());
             });

@@ -51,7 +51,7 @@ public final class DeduplicationChecker {
       return false;
     }
     long distanceMillis = copy.acknowledgedMillis - previous.acknowledgedMillis;
-    // One clock stamps an id, and another one expires it.
+    // No node can detect an error that a worker shares with a majority of the coordinators.
     if (distanceMillis < retentionMillis - wallErrorRangeMillis.getAsLong() - 1) {
       throw createViolation(
           "the record %s was written, although it follows a written one by only %d ms"

@@ -8,6 +8,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.placement.NodeInfo;
 import dev.braid.core.placement.ProcessIdentity;
 import dev.braid.simulation.kafka.SimulatedRegistry;
+import dev.braid.simulation.runtime.SimulatedClock;
 import dev.braid.simulation.runtime.SimulatedNetwork;
 import dev.braid.simulation.runtime.SimulatedProcess;
 import dev.braid.simulation.runtime.SimulatedThread;
@@ -19,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -40,7 +43,10 @@ public final class SimulatedCluster {
   private final Set<String> contestedMachines = new HashSet<>();
 
   private long maxWallErrorMillis;
-  private long minWallErrorMillis;
+
+  // By machine, the most that its wall clock has been ahead, and behind.
+  private final Map<String, Long> aheadMillisByMachine = new TreeMap<>();
+  private final Map<String, Long> behindMillisByMachine = new TreeMap<>();
   private int identityCount;
   private boolean runsLastRelease;
 
@@ -201,9 +207,18 @@ public final class SimulatedCluster {
     return maxWallErrorMillis;
   }
 
-  /** Returns the difference between the highest and the lowest error of a wall clock so far. */
-  public long updateWallErrorRangeMillis() {
-    return updateMaxWallErrorMillis() - minWallErrorMillis;
+  /**
+   * Returns the most that a worker and a majority of the coordinators have all been ahead, plus the
+   * most that they have all been behind. One wrong clock adds nothing to it.
+   */
+  public long updateSharedWallErrorRangeMillis() {
+    updateMaxWallErrorMillis();
+    listCoordinatorMachines().stream()
+        .map(this::getProcess)
+        .filter(SimulatedProcess::isAlive)
+        .forEach(this::recordWallErrorOfMachine);
+    return computeSharedErrorMillis(aheadMillisByMachine)
+        + computeSharedErrorMillis(behindMillisByMachine);
   }
 
   /**
@@ -316,6 +331,21 @@ public final class SimulatedCluster {
 
   private void recordWallError(SimulatedProcess process) {
     maxWallErrorMillis = Math.max(maxWallErrorMillis, process.getClock().getMaxWallErrorMillis());
-    minWallErrorMillis = Math.min(minWallErrorMillis, process.getClock().getMinWallErrorMillis());
+    recordWallErrorOfMachine(process);
+  }
+
+  private void recordWallErrorOfMachine(SimulatedProcess process) {
+    SimulatedClock clock = process.getClock();
+    aheadMillisByMachine.merge(process.getMachine(), clock.getMaxWallErrorMillis(), Math::max);
+    behindMillisByMachine.merge(process.getMachine(), -clock.getMinWallErrorMillis(), Math::max);
+  }
+
+  private long computeSharedErrorMillis(Map<String, Long> millisByMachine) {
+    ToLongFunction<String> errorMillis = machine -> millisByMachine.getOrDefault(machine, 0L);
+    long[] coordinatorMillis =
+        listCoordinatorMachines().stream().mapToLong(errorMillis).sorted().toArray();
+    return Math.min(
+        listWorkerMachines().stream().mapToLong(errorMillis).max().orElse(0),
+        coordinatorMillis[(coordinatorMillis.length - 1) / 2]);
   }
 }

@@ -62,6 +62,11 @@ public final class WorkerLoop {
     public long getConfirmedWallMillis() {
       return lease.getConfirmedWallMillis();
     }
+
+    @Override
+    public long getLatestWallMillis() {
+      return lease.getLatestWallMillis();
+    }
   }
 
   private final SimulatedCluster cluster;

@@ -2,6 +2,8 @@ package dev.braid.simulation.kafka;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.InputPosition;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultPosition;
@@ -100,6 +102,17 @@ public final class ResultLogs {
     committedRecords.add(
         new ResultRecord(
             partitionIndex, endOffsets[partitionIndex]++, key, first.value(), NO_POSITIONS));
+  }
+
+  /** Appends a marker to each partition, as the fencing transaction of a real producer does. */
+  public void appendMarkers() {
+    Arrays.setAll(endOffsets, index -> endOffsets[index] + 1);
+  }
+
+  /** Deletes all offsets, as the topic's retention does. No transaction may be open. */
+  public void deleteRecords() {
+    committedRecords.clear();
+    System.arraycopy(endOffsets, 0, startOffsets, 0, endOffsets.length);
   }
 
   /** Returns the positions in the last committed record that has any. */
@@ -223,6 +236,14 @@ public final class ResultLogs {
   }
 
   long scanRecords(long[] fromOffsets, long[] toOffsets, ResultWriter.RecordVisitor visitor) {
+    for (int index = 0; index < partitions.length && visitor.needsAllRecords(); index++) {
+      if (fromOffsets[index] < Math.min(toOffsets[index], startOffsets[index])) {
+        throw new PermanentFailureException(
+            "offset %d of result partition %d was deleted"
+                .formatted(fromOffsets[index], partitions[index]),
+            Diagnosis.ofRange(Diagnosis.Kind.DELETED, fromOffsets[index], startOffsets[index]));
+      }
+    }
     long recordCount = 0;
     for (ResultRecord record : committedRecords) {
       if (record.offset() >= fromOffsets[record.partitionIndex()]
