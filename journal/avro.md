@@ -43,13 +43,13 @@ totals of half a file, so it frames the blocks itself. The test that damages ran
 
 ## Tests
 
-The simulated registry gives an id another schema as soon as it is stored, so the ordinary checkers find any decoding that bypasses the store.
+The simulated registry gives an id a schema that fits none of its records as soon as it is stored, so the ordinary checkers find any decoding that bypasses the store.
 
 Of the simulation's seeds with Avro, 100 with faults and 40 with damage passed. An independent tester (a model) that did not write the code checked it with records of fastavro, and found three things:
 
 - The warm-up opened its partition without `SchemaConnectors`, so it crashed with "has not been resolved". A rejection in place of that exception would have hidden the bug.
 - The sample of a job from `--from` was decoded with the registry's changed schemas, and gave a false warning. Such a job now has no sample.
-- A source that restarts while a schema is missing takes Kafka's end offset as its head, and cannot reach it. Recovering owners then wait. This is [still open](open-problems.md).
+- A source that restarts while a schema is missing takes Kafka's end offset as its head, and cannot reach it. Recovering owners then wait. That was [fixed later](bugs/missing-schema-blocks-recoveries.md).
 
 ## Measurements
 

@@ -466,6 +466,11 @@ so it expects that after 3.75 s, and then for as long as before.
 
 `ControlBudgetTest` expects the [new budget](coordinator-shards.md#packets): four heartbeats in 1,200 ms, and each time 50 ms later, in ranges as wide as before.
 
+## A registry that changes a stored id
+
+The simulated registry used to give a stored id the schema of the next one, which now [stops a source](reused-schema-ids.md). It gives it a schema that fits no record, so a decoding that bypasses the store still fails the checkers, as two mutations show.
+`AvroIT` moved a job to a registry that had changed an id. It now expects the refusal, and then moves the job to one that lacks the id.
+
 ## Clocks that are behind
 
 `DeduplicationChecker` tolerated twice the most that a clock had been ahead, and nothing for one that was behind. It now tolerates the range of the clocks' errors, which is the documented limit.

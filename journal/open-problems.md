@@ -302,4 +302,3 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
-- A source that restarts while an Avro schema is missing delays every recovery. It could lower its head to that record: no epoch can have passed an id that is unstored after the fence, and `Barrier` already takes a lower head. That needs `barrier.pml` to cover a replay task that gets the schema first.

@@ -22,6 +22,7 @@
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=1,EMIT_LIMITS,REPLAYS HEAD_IGNORES_REPLAY REPLAY_OUTLIVES_START REPLAY_PASSES_SOURCE_HEAD
  * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS REPLAY_BEFORE_FENCE REPLAY_BESIDE_LIVE_SOURCE
  * CHECK SOURCE_FAILURES=2,OWNER_FAILURES=1,EVENT_COUNT=1,REPLAYS REPLAY_OUTLIVES_EPOCH
+ * CHECK SOURCE_FAILURES=1,OWNER_FAILURES=1,EVENT_COUNT=2,REPLAYS,SCHEMAS STORED_SCHEMA_LOWERS_HEAD REPLAY_LOWERS_BESIDE_SOURCE
  */
 
 #ifndef EVENT_COUNT
@@ -67,6 +68,18 @@ byte initialHead[EPOCH_COUNT] = NONE;
 /* The head of each epoch's replay task, or NONE while it has none, and how far those have sent. */
 byte replayHead[EPOCH_COUNT] = NONE;
 byte replayedOffset[EPOCH_COUNT];
+
+/* The records from this offset on lack a stored Avro schema, so no task can send them. */
+#ifdef SCHEMAS
+byte schemaEnd;
+#else
+#define schemaEnd EVENT_COUNT
+#endif
+#ifdef STORED_SCHEMA_LOWERS_HEAD
+#define isUnread(offset) true
+#else
+#define isUnread(offset) (offset == schemaEnd)
+#endif
 
 /* The source's newest manifest. */
 byte storedLimit = NONE;
@@ -140,12 +153,19 @@ endLoop:
 #ifndef LIMIT_RISES_BEFORE_RELEASE
        (sentOffset[epoch] < releasedEnd || !(bindingLimits & (1 << sentOffset[epoch]))) &&
 #endif
-       sentOffset[epoch] < min(endOffset, confirmedLimit);
+       sentOffset[epoch] < schemaEnd && sentOffset[epoch] < min(endOffset, confirmedLimit);
        sentOffset[epoch]++;
 #ifndef REPLAY_BESIDE_LIVE_SOURCE
        replayHead[epoch] = (sentOffset[epoch] >= initialHead[epoch] -> NONE : replayHead[epoch])
 #endif
      }
+#ifdef SCHEMAS
+  :: d_step { /* Lowers the head to a record that waits for its schema. */
+       sentOffset[epoch] < initialHead[epoch] && isUnread(sentOffset[epoch]);
+       initialHead[epoch] = sentOffset[epoch];
+       replayHead[epoch] = NONE
+     }
+#endif
 #ifdef EMIT_LIMITS
   :: d_step { /* Issues the PUT that sets a limit, or the one that lifts it. */
        hasLease(SOURCE, epoch) && !isUnconfirmed;
@@ -224,9 +244,19 @@ end:
 #endif
      }
   :: d_step {
-       mayReplay(epoch) && replayHead[epoch] != NONE && replayedOffset[epoch] < replayHead[epoch];
+       mayReplay(epoch) && replayHead[epoch] != NONE &&
+           replayedOffset[epoch] < min(replayHead[epoch], schemaEnd);
        replayedOffset[epoch]++
      }
+#ifdef SCHEMAS
+  :: d_step { /* The model omits this step for a source that has started and ended. */
+#ifndef REPLAY_LOWERS_BESIDE_SOURCE
+       initialHead[epoch] == NONE &&
+#endif
+       mayReplay(epoch) && replayHead[epoch] != NONE && isUnread(replayedOffset[epoch]);
+       replayHead[epoch] = min(replayHead[epoch], replayedOffset[epoch])
+     }
+#endif
   od
 }
 
@@ -369,6 +399,9 @@ init {
 end:
   do
   :: d_step { endOffset < EVENT_COUNT; endOffset++ }
+#ifdef SCHEMAS
+  :: d_step { schemaEnd < endOffset; schemaEnd++ }
+#endif
   :: d_step { currentEpoch[SOURCE] < SOURCE_FAILURES; currentEpoch[SOURCE]++ }
   :: d_step { currentEpoch[PARTIAL] < PARTIAL_FAILURES; currentEpoch[PARTIAL]++ }
   :: d_step { currentEpoch[OWNER] < OWNER_FAILURES; currentEpoch[OWNER]++ }

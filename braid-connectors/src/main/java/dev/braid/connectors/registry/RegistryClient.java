@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.core.avro.WriterSchema;
+import dev.braid.core.schema.RegistryTopic;
 import dev.braid.core.schema.SchemaException;
 import dev.braid.core.schema.StoredSchema;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +30,10 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private static final int MAX_REFERENCE_COUNT = 200;
+
+  /** Bounds a response, in which the schema is escaped, and the sum of a schema's references. */
+  private static final int MAX_RESPONSE_BYTES = 4 * StoredSchema.MAX_BYTES;
+
   private static final Set<String> OTHER_SCHEMA_TYPES = Set.of("JSON", "PROTOBUF");
 
   /** Jobs that read JSON never load it. */
@@ -37,8 +42,9 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
   }
 
   /** Returns a schema that can be parsed, or the rejection of an id that has another format. */
-  public StoredSchema fetchSchema(String url, int id) throws SchemaException {
-    JsonNode entry = fetchEntry(url, "/schemas/ids/" + id);
+  public StoredSchema fetchSchema(RegistryTopic topic, int id) throws SchemaException {
+    String url = topic.registryUrl();
+    JsonNode entry = fetchEntryById(topic, id);
     String schemaType = entry.path("schemaType").asText();
     if (OTHER_SCHEMA_TYPES.contains(schemaType)) {
       return StoredSchema.ofRejection("has type " + schemaType + " in the registry, and not AVRO");
@@ -57,24 +63,60 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
     }
   }
 
-  /** Appends the schema of {@code entry}, after those to which it refers. */
-  private void collectSchemas(String url, JsonNode entry, Set<String> paths, List<String> schemas)
+  /**
+   * The topic's subject selects the registry's context, as it does for Confluent's deserializer. A
+   * producer may name its subjects otherwise, and the id is then one of the URL's context.
+   */
+  private JsonNode fetchEntryById(RegistryTopic topic, int id) throws SchemaException {
+    String path = "/schemas/ids/" + id;
+    try {
+      return fetchEntry(
+          topic.registryUrl(), path + "?subject=" + encodeSubject(topic.topic() + "-value"));
+    } catch (SchemaException failure) {
+      if (!failure.isRefusal()) {
+        throw failure;
+      }
+      return fetchEntry(topic.registryUrl(), path);
+    }
+  }
+
+  /**
+   * Appends the schema of {@code entry}, after those to which it refers. Of several references to
+   * one name the first counts, depth first, because producers have encoded with that one.
+   *
+   * @param visited the paths and the type names of the earlier references
+   */
+  private void collectSchemas(String url, JsonNode entry, Set<String> visited, List<String> schemas)
       throws SchemaException {
     for (JsonNode reference : entry.path("references")) {
-      String subject =
-          URLEncoder.encode(reference.path("subject").asText(), StandardCharsets.UTF_8);
+      String subject = qualifySubject(reference.path("subject").asText(), entry);
       // An id stays valid after its subjects are soft-deleted.
       String path =
           "/subjects/%s/versions/%d?deleted=true"
-              .formatted(subject.replace("+", "%20"), reference.path("version").asInt());
-      if (paths.add(path)) {
-        if (paths.size() > MAX_REFERENCE_COUNT) {
+              .formatted(encodeSubject(subject), reference.path("version").asInt());
+      if (visited.add("name " + reference.path("name").asText(path)) && visited.add(path)) {
+        if (visited.stream().filter(each -> each.startsWith("/")).count() > MAX_REFERENCE_COUNT) {
           throw createFailure(url, "lists more than " + MAX_REFERENCE_COUNT + " references");
         }
-        collectSchemas(url, fetchEntry(url, path), paths, schemas);
+        collectSchemas(url, fetchEntry(url, path), visited, schemas);
       }
     }
     schemas.add(entry.path("schema").asText());
+    if (schemas.stream().mapToLong(String::length).sum() > MAX_RESPONSE_BYTES) {
+      throw createFailure(url, "lists references of more than " + MAX_RESPONSE_BYTES + " bytes");
+    }
+  }
+
+  /** A subject without a context, such as {@code :.sales:}, is in that of the referring one. */
+  private static String qualifySubject(String subject, JsonNode referringEntry) {
+    String referrer = referringEntry.path("subject").asText();
+    return referrer.startsWith(":.") && !subject.startsWith(":.")
+        ? referrer.substring(0, referrer.indexOf(':', 1) + 1) + subject
+        : subject;
+  }
+
+  private static String encodeSubject(String subject) {
+    return URLEncoder.encode(subject, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private JsonNode fetchEntry(String url, String path) throws SchemaException {
@@ -107,8 +149,12 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
               each -> connection.setRequestProperty("Authorization", each.getAuthorization()));
       int status = connection.getResponseCode();
       if (status != HttpURLConnection.HTTP_OK) {
-        throw createFailure(
-            url, "answers GET %s with status %d%s".formatted(path, status, explainStatus(status)));
+        throw new SchemaException(
+            describeFailure(
+                url,
+                "answers GET %s with status %d%s".formatted(path, status, explainStatus(status))),
+            status == HttpURLConnection.HTTP_NOT_FOUND
+                || status == HttpURLConnection.HTTP_FORBIDDEN);
       }
       return readBody(url, connection.getInputStream());
     } finally {
@@ -123,8 +169,8 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
     byte[] buffer = new byte[8192];
     for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
       body.write(buffer, 0, count);
-      if (body.size() > StoredSchema.MAX_BYTES) {
-        throw createFailure(url, "answers with more than " + StoredSchema.MAX_BYTES + " bytes");
+      if (body.size() > MAX_RESPONSE_BYTES) {
+        throw createFailure(url, "answers with more than " + MAX_RESPONSE_BYTES + " bytes");
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new SocketTimeoutException("the response takes over " + TIMEOUT.toSeconds() + " s");
@@ -143,6 +189,10 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
   }
 
   private static SchemaException createFailure(String url, String predicate) {
-    return new SchemaException("the schema registry " + url + " " + predicate);
+    return new SchemaException(describeFailure(url, predicate));
+  }
+
+  private static String describeFailure(String url, String predicate) {
+    return "the schema registry " + url + " " + predicate;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.connectors.kafka.KafkaSettings;
+import dev.braid.core.schema.RegistryTopic;
 import dev.braid.core.schema.SchemaException;
 import dev.braid.core.schema.StoredSchema;
 import dev.braid.testsupport.StubRegistry;
@@ -13,10 +14,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegistryClientTest {
   @AutoClose private final StubRegistry registry = new StubRegistry();
   private final RegistryClient client = new RegistryClient(List.of());
+  private final RegistryTopic topic = new RegistryTopic(registry.getUrl(), "carts");
 
   @Test
   void referencesAreInlinedAlsoIfTwoPathsLeadToOne() throws SchemaException {
@@ -29,7 +32,7 @@ class RegistryClientTest {
         200,
         formatEntry("cart", "line", "{\"subject\":\"line\",\"version\":1}," + money));
 
-    assertThat(client.fetchSchema(registry.getUrl(), 7).text())
+    assertThat(client.fetchSchema(topic, 7).text())
         .contains("\"name\":\"cart\"", "\"name\":\"line\"", "\"name\":\"money\"", "\"long\"");
     assertThat(registry.listAuthorizations()).hasSize(3);
   }
@@ -39,7 +42,7 @@ class RegistryClientTest {
     registry.setReply(
         "/schemas/ids/7", 200, "{\"schemaType\":\"PROTOBUF\",\"schema\":\"message M {}\"}");
 
-    assertThat(client.fetchSchema(registry.getUrl(), 7))
+    assertThat(client.fetchSchema(topic, 7))
         .isEqualTo(StoredSchema.ofRejection("has type PROTOBUF in the registry, and not AVRO"));
   }
 
@@ -59,18 +62,58 @@ class RegistryClientTest {
     registry.setSchema(1, "\"long\"");
     registry.setReply("/schemas/ids/7", status, body);
 
-    assertThatThrownBy(() -> client.fetchSchema(registry.getUrl(), 7))
+    assertThatThrownBy(() -> client.fetchSchema(topic, 7))
         .isInstanceOf(SchemaException.class)
         .hasMessageContaining(message)
         .hasMessageNotContaining("private");
   }
 
-  @Test
-  void oversizedAnswerIsAFailure() {
-    registry.setSchema(7, " ".repeat(StoredSchema.MAX_BYTES) + "\"long\"");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void oversizedAnswerIsAFailure(int factor) {
+    registry.setSchema(7, " ".repeat(factor * StoredSchema.MAX_BYTES) + "\"long\"");
 
-    assertThatThrownBy(() -> client.fetchSchema(registry.getUrl(), 7))
-        .hasMessageContaining("more than 1048576 bytes");
+    assertThatThrownBy(() -> client.fetchSchema(topic, 7))
+        .hasMessageContaining(factor * StoredSchema.MAX_BYTES + " bytes");
+  }
+
+  @Test
+  void limitAppliesToTheSchemaWithoutItsEscapes() throws SchemaException {
+    String schema = "{\"type\":\"long\",\"tags\":[" + "\"\",".repeat(340_000) + "1]}";
+    registry.setSchema(7, schema);
+
+    assertThat(client.fetchSchema(topic, 7).text()).isEqualTo(schema);
+  }
+
+  @Test
+  void firstReferenceToANameCounts() throws SchemaException {
+    String money = "{\"name\":\"money\",\"subject\":\"money\",\"version\":%d}";
+    registry.setReply("/subjects/money/versions/1", 200, formatEntry("money", "float", ""));
+    registry.setReply("/subjects/money/versions/2", 200, formatEntry("money", "double", ""));
+    registry.setReply(
+        "/subjects/line/versions/1", 200, formatEntry("line", "money", money.formatted(1)));
+    String line = "{\"name\":\"line\",\"subject\":\"line\",\"version\":1}";
+    registry.setReply(
+        "/schemas/ids/7", 200, formatEntry("cart", "line", money.formatted(2) + "," + line));
+
+    assertThat(client.fetchSchema(topic, 7).text()).contains("double").doesNotContain("float");
+  }
+
+  @Test
+  void subjectOfTheTopicSelectsTheContext() throws SchemaException {
+    registry.setSchema(7, "\"string\"");
+    registry.setReply(
+        "/schemas/ids/7?subject=carts-value",
+        200,
+        "{\"subject\":\":.sales:carts-value\","
+            + formatEntry("cart", "line", "{\"subject\":\"line\",\"version\":1}").substring(1));
+    registry.setReply(
+        "/subjects/%3A.sales%3Aline/versions/1", 200, formatEntry("line", "long", ""));
+    registry.setReply("/schemas/ids/7?subject=clicks-value", 404, "{}");
+
+    assertThat(client.fetchSchema(topic, 7).text()).contains("cart", "long");
+    assertThat(client.fetchSchema(new RegistryTopic(registry.getUrl(), "clicks"), 7).text())
+        .isEqualTo("\"string\"");
   }
 
   @Test
@@ -84,10 +127,11 @@ class RegistryClientTest {
                     file + "schema.registry.url=" + registry.getUrl() + "/", "file")));
     registry.setSchema(7, "\"long\"");
 
-    assertThat(secured.fetchSchema(registry.getUrl(), 7).text()).isEqualTo("\"long\"");
-    assertThatThrownBy(() -> secured.fetchSchema(registry.getUrl() + "/other", 7))
+    assertThat(secured.fetchSchema(topic, 7).text()).isEqualTo("\"long\"");
+    assertThatThrownBy(
+            () -> secured.fetchSchema(new RegistryTopic(registry.getUrl() + "/other", "carts"), 7))
         .hasMessageContaining("404");
-    assertThat(registry.listAuthorizations()).containsExactly("Basic YTpi", "null");
+    assertThat(registry.listAuthorizations()).containsExactly("Basic YTpi", "null", "null");
     assertThatThrownBy(() -> KafkaSettings.parse(file, "file"))
         .hasMessageContaining("needs schema.registry.url")
         .hasMessageNotContaining("a:b");

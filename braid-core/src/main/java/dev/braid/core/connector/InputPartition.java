@@ -58,5 +58,13 @@ public interface InputPartition {
   }
 
   /** Releases the partition. The caller closes its readers itself. */
+  /**
+   * Returns this partition for readers of records that the job may not have read yet. They fail at
+   * a record whose Avro schema id the registry has reused.
+   */
+  default InputPartition withSchemaIdChecks() {
+    return this;
+  }
+
   void close();
 }

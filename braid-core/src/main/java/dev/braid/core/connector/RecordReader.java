@@ -37,5 +37,13 @@ public interface RecordReader {
     return null;
   }
 
+  /**
+   * Returns whether the next record waits for an Avro schema that the job had not stored at some
+   * time after {@code sinceNanos}. No reader of the job has then passed it before that time (R7).
+   */
+  default boolean isAtUnreadRecord(long sinceNanos) {
+    return false;
+  }
+
   void close();
 }

@@ -75,6 +75,12 @@ public record PlanChange(
       if (sink.isDropped()) {
         checkAbsent(job, subject, sinks.containsKey(sink.name()));
       } else if (allowsDrop && !sinks.containsKey(sink.name())) {
+        if (job.plan().deduplicates() && !droppedViews.contains(sink.view())) {
+          throw createRefusal(
+              job,
+              subject
+                  + " can be dropped only with its view, which has DISTINCT ON. Only its topic tells which records were written");
+        }
         droppedSinks.add(index);
       } else {
         checkUnchanged(job, subject, sink.withView(sink.view(), true), sinks.remove(sink.name()));

@@ -15,6 +15,7 @@ import dev.braid.core.source.ReplayTask;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +55,10 @@ final class ReplayRunner {
   private @Nullable ReplayTask task;
   private int taskCount;
   private long sentOffset;
+
+  /** Bounds the heads of replay tasks until the source task starts. */
+  private long maxHead = Long.MAX_VALUE;
+
   private long backfilledRecordCount;
   private long startDeadlineNanos = Clock.NEVER;
   private long deadlineNanos = Clock.NEVER;
@@ -92,6 +97,7 @@ final class ReplayRunner {
   void prepareSourceStart() {
     if (source != null) {
       phase = Phase.BESIDE_SOURCE;
+      maxHead = Long.MAX_VALUE;
       closeTask();
       source.setReplayedOffset(sentOffset);
     }
@@ -153,6 +159,7 @@ final class ReplayRunner {
     if (current != null && isDue(nowNanos)) {
       deadlineNanos = Clock.NEVER;
       runGuarded(() -> scheduleStep(current.step(nowNanos)));
+      runGuarded(this::maybeLowerHead);
     }
     return deadlineNanos;
   }
@@ -197,6 +204,22 @@ final class ReplayRunner {
     return task.offerStatus(message.copyPayload(), status, isSelected);
   }
 
+  /**
+   * Replaces a task that waits for an Avro schema by one whose head is that record. A running
+   * source task could pass the record meanwhile, and lowers its own head (R7).
+   */
+  private void maybeLowerHead() {
+    OptionalLong unreadOffset =
+        task == null || phase == Phase.BESIDE_SOURCE
+            ? OptionalLong.empty()
+            : task.findUnreadOffset();
+    if (unreadOffset.isPresent()) {
+      maxHead = unreadOffset.getAsLong();
+      closeTask();
+      openTask();
+    }
+  }
+
   private void openTask() {
     context = contextFactory.apply(this::handleEvent);
     ReplayBasis basis = source != null ? source.createReplayBasis() : finalBasis;
@@ -205,6 +228,7 @@ final class ReplayRunner {
             context,
             ++taskCount,
             basis != null ? basis : ReplayBasis.createEmpty(context),
+            maxHead,
             chunkBudget);
     scheduleStep(0);
   }

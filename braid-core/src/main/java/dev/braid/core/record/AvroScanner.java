@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class AvroScanner {
   private static final int MAX_CACHED_BINDING_COUNT = 256;
 
+  /** Bindings keep their types reachable, also after the worker's cache has evicted those. */
+  private static final int MAX_CACHED_TYPE_BYTES = 1 << 20;
+
   private final FieldIndex topLevelFields;
 
   /** Stands for the record itself. */
@@ -29,6 +32,7 @@ final class AvroScanner {
   /** By the identity of the type. It affects the speed, never the result. */
   private final Map<AvroType, AvroBinding> bindings = new HashMap<>();
 
+  private long cachedTypeBytes;
   private WriterSchemas schemas = WriterSchemas.NONE;
 
   AvroScanner(FieldIndex topLevelFields) {
@@ -81,9 +85,11 @@ final class AvroScanner {
   private AvroBinding getBinding(AvroType type, Field field) {
     AvroBinding binding = bindings.get(type);
     if (binding == null) {
-      if (bindings.size() == MAX_CACHED_BINDING_COUNT) {
+      if (bindings.size() == MAX_CACHED_BINDING_COUNT || cachedTypeBytes > MAX_CACHED_TYPE_BYTES) {
         bindings.clear();
+        cachedTypeBytes = 0;
       }
+      cachedTypeBytes += type.getMemoryBytes();
       binding = AvroContainers.bindValue(type, field);
       bindings.put(type, binding);
     }

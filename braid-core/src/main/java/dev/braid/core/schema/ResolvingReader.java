@@ -1,25 +1,40 @@
 package dev.braid.core.schema;
 
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.core.avro.WriterSchema;
 import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.record.RegistryPrefix;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on each record together with its schema, and withholds it until that is resolved. */
 final class ResolvingReader implements RecordReader {
+  /** The first {@code recordCount} records of a batch, and their schemas. */
+  private record ReadableRange(int recordCount, WriterSchemas schemas) {}
+
   private final RecordReader reader;
   private final SchemaResolver resolver;
+
+  /** Null if the job has read all records of this reader before. */
+  private final @Nullable SchemaIdChecks idChecks;
 
   /** Unique to this reader, although several may share {@code onAvailable}. */
   private final Runnable onResolved;
 
-  /** The rest of the last batch, which starts with a record whose schema was unknown. */
+  /** The rest of the last batch, which starts with a record that has a schema id. */
   private @Nullable RecordBatch pending;
 
-  ResolvingReader(RecordReader reader, SchemaResolver resolver, Runnable onAvailable) {
+  ResolvingReader(
+      RecordReader reader,
+      SchemaResolver resolver,
+      @Nullable SchemaIdChecks idChecks,
+      Runnable onAvailable) {
+    this.idChecks = idChecks;
     this.reader = reader;
     this.resolver = resolver;
     this.onResolved = () -> notifyIfPending(onAvailable);
@@ -31,20 +46,23 @@ final class ResolvingReader implements RecordReader {
     if (batch == null) {
       return null;
     }
-    WriterSchemas schemas = resolver.getSchemas();
-    int index = findUnresolvedRecord(batch, schemas);
-    if (index == batch.recordCount()) {
+    ReadableRange range = findReadableRange(batch);
+    if (range.recordCount() == batch.recordCount()) {
       pending = null;
-      return batch.withSchemas(schemas);
+      return batch.withSchemas(range.schemas());
     }
-    resolver.requestSchema(readSchemaId(batch, index), onResolved);
-    long offset = batch.offsets()[index];
+    long offset = batch.offsets()[range.recordCount()];
     if (offset == batch.fromOffset()) {
       pending = batch;
       return null;
     }
     pending = batch.selectRange(offset, batch.toOffset());
-    return batch.selectRange(batch.fromOffset(), offset).withSchemas(schemas);
+    return batch.selectRange(batch.fromOffset(), offset).withSchemas(range.schemas());
+  }
+
+  @Override
+  public boolean isAtUnreadRecord(long sinceNanos) {
+    return pending != null && resolver.isUnstoredSince(readSchemaId(pending, 0), sinceNanos);
   }
 
   @Override
@@ -84,16 +102,69 @@ final class ResolvingReader implements RecordReader {
     }
   }
 
-  /** Returns the record count if {@code schemas} has all ids of {@code batch}. */
-  private static int findUnresolvedRecord(RecordBatch batch, WriterSchemas schemas) {
+  /** Requests what the first record after the range waits for. */
+  private ReadableRange findReadableRange(RecordBatch batch) {
+    WriterSchemas schemas = WriterSchemas.NONE;
+    long schemaBytes = 0;
+    boolean hasConflict = false;
     for (int index = 0; index < batch.recordCount(); index++) {
-      if (RegistryPrefix.hasSchemaId(
-              batch.valueArrays()[index], batch.valueStarts()[index], batch.valueLengths()[index])
-          && !schemas.hasSchema(readSchemaId(batch, index))) {
-        return index;
+      if (!RegistryPrefix.hasSchemaId(
+          batch.valueArrays()[index], batch.valueStarts()[index], batch.valueLengths()[index])) {
+        continue;
+      }
+      int id = readSchemaId(batch, index);
+      if (!schemas.hasSchema(id)) {
+        WriterSchema schema = schemaBytes > resolver.getBatchLimitBytes() ? null : pollSchema(id);
+        if (schema == null) {
+          return new ReadableRange(index, schemas);
+        }
+        schemas = schemas.withSchema(id, schema);
+        schemaBytes += schema.getMemoryBytes();
+        hasConflict |= idChecks != null && idChecks.findConflict(id) != null;
+      }
+      if (hasConflict && !checkSchemaId(Objects.requireNonNull(idChecks), batch, index)) {
+        return new ReadableRange(index, schemas);
       }
     }
-    return batch.recordCount();
+    return new ReadableRange(batch.recordCount(), schemas);
+  }
+
+  private @Nullable WriterSchema pollSchema(int id) {
+    WriterSchema schema = resolver.findSchema(id);
+    if (schema == null) {
+      resolver.requestSchema(id, onResolved);
+    }
+    return idChecks != null
+            && schema instanceof WriterSchema.Parsed parsed
+            && !idChecks.pollCheck(id, parsed, onResolved)
+        ? null
+        : schema;
+  }
+
+  /**
+   * Returns false if the record may have been written with the registry's other schema, or throws
+   * if it is also the next one. Any other record is from before the id's reuse.
+   */
+  private boolean checkSchemaId(SchemaIdChecks checks, RecordBatch batch, int index) {
+    int id = readSchemaId(batch, index);
+    WriterSchema conflict = checks.findConflict(id);
+    int start = batch.valueStarts()[index];
+    if (conflict == null
+        || (conflict instanceof WriterSchema.Parsed parsed
+            && !parsed.isValidValue(
+                batch.valueArrays()[index],
+                start + RegistryPrefix.LENGTH,
+                start + batch.valueLengths()[index]))) {
+      return true;
+    }
+    long offset = batch.offsets()[index];
+    if (offset == batch.fromOffset()) {
+      pending = batch;
+      throw new PermanentFailureException(
+          checks.describeConflict(id, offset),
+          Diagnosis.ofRange(Diagnosis.Kind.UNREADABLE, offset, batch.toOffset()));
+    }
+    return false;
   }
 
   private static int readSchemaId(RecordBatch batch, int index) {

@@ -16,12 +16,13 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the schemas to the input of jobs that read Avro. Other jobs get the partitions unchanged.
  */
 public final class SchemaConnectors implements Connectors {
-  private record ResolverKey(String uniqueName, String registryUrl) {}
+  private record ResolverKey(String uniqueName, RegistryTopic topic) {}
 
   private record SharedResolver(SchemaResolver resolver, Set<InputPartition> users) {}
 
@@ -41,15 +42,16 @@ public final class SchemaConnectors implements Connectors {
     if (url == null) {
       return input;
     }
-    ResolverKey key = new ResolverKey(job.uniqueName(), url);
+    RegistryTopic topic = new RegistryTopic(url, job.getInputTopicName(partition));
+    ResolverKey key = new ResolverKey(job.uniqueName(), topic);
     SharedResolver shared =
         resolvers.computeIfAbsent(
             key,
             unused ->
                 new SharedResolver(
-                    new SchemaResolver(environment, job.name(), job.uniqueName(), url),
+                    new SchemaResolver(environment, job.name(), job.uniqueName(), topic),
                     new HashSet<>()));
-    InputPartition resolving = new ResolvingPartition(input, key, shared);
+    InputPartition resolving = new ResolvingPartition(input, key, shared, /* idChecks= */ null);
     shared.users.add(resolving);
     return resolving;
   }
@@ -76,8 +78,14 @@ public final class SchemaConnectors implements Connectors {
     private final InputPartition input;
     private final ResolverKey key;
     private final SharedResolver shared;
+    private final @Nullable SchemaIdChecks idChecks;
 
-    ResolvingPartition(InputPartition input, ResolverKey key, SharedResolver shared) {
+    ResolvingPartition(
+        InputPartition input,
+        ResolverKey key,
+        SharedResolver shared,
+        @Nullable SchemaIdChecks idChecks) {
+      this.idChecks = idChecks;
       this.input = input;
       this.key = key;
       this.shared = shared;
@@ -94,6 +102,7 @@ public final class SchemaConnectors implements Connectors {
       return new ResolvingReader(
           input.openReader(offset, lastLeaderEpoch, lastBatch, onAvailable),
           shared.resolver,
+          idChecks,
           onAvailable);
     }
 
@@ -110,6 +119,11 @@ public final class SchemaConnectors implements Connectors {
     @Override
     public InputStall.Cause classifyFailure(Exception failure) {
       return input.classifyFailure(failure);
+    }
+
+    @Override
+    public InputPartition withSchemaIdChecks() {
+      return new ResolvingPartition(input, key, shared, shared.resolver.getIdChecks());
     }
 
     @Override

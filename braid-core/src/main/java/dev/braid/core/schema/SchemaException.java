@@ -4,8 +4,20 @@ package dev.braid.core.schema;
 public final class SchemaException extends Exception {
   private static final long serialVersionUID = 1;
 
+  private final boolean isRefusal;
+
   public SchemaException(String message) {
+    this(message, /* isRefusal= */ false);
+  }
+
+  public SchemaException(String message, boolean isRefusal) {
     super(message);
+    this.isRefusal = isRefusal;
+  }
+
+  /** Returns whether the registry has answered that it lacks the resource or forbids its use. */
+  public boolean isRefusal() {
+    return isRefusal;
   }
 
   /** Also describes a failure of the object store. */

@@ -2,10 +2,10 @@ package dev.braid.core.schema;
 
 import dev.braid.base.runtime.Callback;
 import dev.braid.core.avro.WriterSchema;
-import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.connector.InputStall;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The schemas that one event loop knows of one job. It retries a lookup while a reader waits. */
+/**
+ * The schemas that one event loop knows of one job's topic. It retries a lookup while a reader
+ * waits.
+ */
 final class SchemaResolver {
   private static final Logger LOG = LoggerFactory.getLogger(SchemaResolver.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -21,24 +24,49 @@ final class SchemaResolver {
   private final SchemaEnvironment environment;
   private final SchemaStore store;
   private final String jobName;
-  private final String registryUrl;
+  private final RegistryTopic topic;
+  private final SchemaIdChecks idChecks;
   private final Map<Integer, Lookup> lookups = new HashMap<>();
-  private WriterSchemas schemas = WriterSchemas.NONE;
 
   SchemaResolver(
-      SchemaEnvironment environment, String jobName, String uniqueName, String registryUrl) {
+      SchemaEnvironment environment, String jobName, String uniqueName, RegistryTopic topic) {
     this.environment = environment;
     this.store = new SchemaStore(environment.store(), uniqueName);
     this.jobName = jobName;
-    this.registryUrl = registryUrl;
+    this.topic = topic;
+    this.idChecks = new SchemaIdChecks(environment, topic);
   }
 
-  WriterSchemas getSchemas() {
-    return schemas;
+  SchemaIdChecks getIdChecks() {
+    return idChecks;
+  }
+
+  long getBatchLimitBytes() {
+    return environment.cache().getBatchLimitBytes();
+  }
+
+  /** Returns the schema if this worker has it. Another loop may have resolved it. */
+  @Nullable WriterSchema findSchema(int id) {
+    WriterSchema schema = environment.cache().findSchema(store.uniqueName(), id);
+    Lookup lookup = schema == null ? null : lookups.get(id);
+    if (lookup != null) {
+      lookup.finish();
+    }
+    return schema;
   }
 
   /**
-   * Runs {@code onResolved} once {@link #getSchemas} has {@code id}. A repetition has no effect.
+   * Returns whether the store lacked {@code id} after {@code sinceNanos}, and this resolver has not
+   * returned its schema since. A lookup counts only once an attempt has failed.
+   */
+  boolean isUnstoredSince(int id, long sinceNanos) {
+    Lookup lookup = lookups.get(id);
+    return lookup != null && lookup.hasFailed && lookup.unstoredNanos > sinceNanos;
+  }
+
+  /**
+   * Runs {@code onResolved} once {@link #findSchema} has {@code id}, and whenever {@link
+   * #isUnstoredSince} may have changed. A repetition has no effect.
    */
   void requestSchema(int id, Runnable onResolved) {
     Lookup lookup = lookups.get(id);
@@ -52,6 +80,7 @@ final class SchemaResolver {
 
   void cancelRequests(Runnable onResolved) {
     lookups.values().forEach(lookup -> lookup.waiters.remove(onResolved));
+    idChecks.cancelRequests(onResolved);
   }
 
   @Nullable InputStall findStall(int id, long offset) {
@@ -71,22 +100,32 @@ final class SchemaResolver {
     private final long startNanos = environment.clock().getNanos();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
     private String lastFailure = "neither the store nor the registry has answered yet";
+    private boolean hasFailed;
+
+    /** When the last attempt began that found neither object of the id. */
+    private long unstoredNanos = Long.MIN_VALUE;
 
     Lookup(int id) {
       this.id = id;
     }
 
     void startAttempt() {
+      long attemptNanos = environment.clock().getNanos();
       store.resolveSchema(
-          id, this::requestCandidate, Callback.of(this::parseSchema, this::handleFailure));
+          id,
+          (isDamaged, callback) -> requestCandidate(attemptNanos, isDamaged, callback),
+          Callback.of(this::parseSchema, this::handleFailure));
     }
 
     /** The registry may have changed since a damaged schema was used, so an operator decides. */
-    private void requestCandidate(boolean isDamaged, Callback<StoredSchema> callback) {
+    private void requestCandidate(
+        long attemptNanos, boolean isDamaged, Callback<StoredSchema> callback) {
       if (isDamaged) {
         callback.handleFailure(store.createDamageException(id));
       } else {
-        environment.registry().requestSchema(registryUrl, id, callback);
+        unstoredNanos = attemptNanos;
+        environment.registry().requestSchema(topic, id, callback);
+        notifyWaiters();
       }
     }
 
@@ -97,9 +136,18 @@ final class SchemaResolver {
     }
 
     private void handleSchema(WriterSchema schema) {
-      schemas = schemas.withSchema(id, schema);
-      lookups.remove(id);
-      waiters.forEach(Runnable::run);
+      environment.cache().addSchema(store.uniqueName(), id, schema);
+      finish();
+    }
+
+    void finish() {
+      lookups.remove(id, this);
+      notifyWaiters();
+      waiters.clear();
+    }
+
+    private void notifyWaiters() {
+      List.copyOf(waiters).forEach(Runnable::run);
     }
 
     private void handleFailure(Exception failure) {
@@ -108,12 +156,14 @@ final class SchemaResolver {
         LOG.warn("Job {} waits for schema id {}: {}", jobName, id, description);
       }
       lastFailure = description;
+      hasFailed = true;
+      notifyWaiters();
       environment.timer().scheduleAction(RETRY_DELAY_NANOS, this::retryIfNeeded);
     }
 
     private void retryIfNeeded() {
       if (waiters.isEmpty()) {
-        lookups.remove(id);
+        lookups.remove(id, this);
       } else {
         startAttempt();
       }

@@ -19,7 +19,7 @@ import dev.braid.core.avro.WriterSchema;
  * @param text self-contained JSON, or a clause that says why the id's records are rejected
  */
 public record StoredSchema(boolean isRejection, String text) {
-  /** The limit on {@code text}, and on each response of a registry. */
+  /** The limit on {@code text}. */
   public static final int MAX_BYTES = 1 << 20;
 
   private static final int FORMAT_VERSION = 1;

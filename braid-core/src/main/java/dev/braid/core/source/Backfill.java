@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -153,6 +154,11 @@ final class Backfill {
   /** See {@link BackfillReader#getPolledChecksum}. */
   BatchChecksum getPolledChecksum() {
     return reader.getPolledChecksum();
+  }
+
+  /** See {@link BackfillReader#findUnreadOffset}. */
+  OptionalLong findUnreadOffset(long sinceNanos) {
+    return reader.findUnreadOffset(sinceNanos);
   }
 
   /** Returns the first offset that a later backfill may have to read. */

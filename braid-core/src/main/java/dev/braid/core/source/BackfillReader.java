@@ -8,6 +8,7 @@ import dev.braid.core.connector.RecordReader;
 import dev.braid.core.task.TaskSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +132,13 @@ final class BackfillReader {
   /** Returns the checksum of a Kafka batch at or beyond all polled records, if it has one. */
   BatchChecksum getPolledChecksum() {
     return polledChecksum;
+  }
+
+  /** Returns the offset of the next record if {@link RecordReader#isAtUnreadRecord}. */
+  OptionalLong findUnreadOffset(long sinceNanos) {
+    return reader != null && reader.isAtUnreadRecord(sinceNanos)
+        ? OptionalLong.of(nextOffset)
+        : OptionalLong.empty();
   }
 
   /** Makes the next read from {@code offset} seek instead of skipping records. */

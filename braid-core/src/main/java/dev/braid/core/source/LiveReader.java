@@ -78,6 +78,11 @@ final class LiveReader {
     return window.getPolledChecksum();
   }
 
+  /** See {@link RecordWindow#isAtUnreadRecord}. */
+  boolean isAtUnreadRecord(long sinceNanos) {
+    return window.isAtUnreadRecord(getPosition(), sinceNanos);
+  }
+
   long getRecordCount() {
     return recordCount + chunkRecordCount;
   }

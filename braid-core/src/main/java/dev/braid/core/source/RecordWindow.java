@@ -111,6 +111,11 @@ final class RecordWindow {
     return streamEntries(fromOffset, toOffset).mapToLong(Entry::memoryBytes).sum();
   }
 
+  /** Returns {@link RecordReader#isAtUnreadRecord} for the record at {@code position}. */
+  boolean isAtUnreadRecord(long position, long sinceNanos) {
+    return position == endOffset && reader.isAtUnreadRecord(sinceNanos);
+  }
+
   /** Returns the account of the source's decoding. */
   PoolAccount getMemory() {
     return memory;

@@ -91,6 +91,11 @@ public final class RepairedPartition implements InputPartition {
   }
 
   @Override
+  public InputPartition withSchemaIdChecks() {
+    return new RepairedPartition(input.withSchemaIdChecks(), gaps);
+  }
+
+  @Override
   public void close() {
     input.close();
   }
@@ -149,6 +154,13 @@ public final class RepairedPartition implements InputPartition {
     @Override
     public @Nullable InputStall findStall() {
       return kafkaReader == null ? null : kafkaReader.findStall();
+    }
+
+    @Override
+    public boolean isAtUnreadRecord(long sinceNanos) {
+      return kafkaReader != null
+          && gaps.skipOmitted(nextOffset) == nextOffset
+          && kafkaReader.isAtUnreadRecord(sinceNanos);
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.task.TaskContext;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,8 @@ public final class ReplayTask implements Backfill.Listener {
   private final ReplayBasis basis;
   private final ChunkBudget chunkBudget;
   private final long startOffset;
+  private final long maxHead;
+  private final long startNanos;
   private final PartitionGaps gaps;
   private final Receivers receivers;
   private final TruncationEvidence evidence;
@@ -69,13 +72,20 @@ public final class ReplayTask implements Backfill.Listener {
    * Every earlier epoch of the source must be fenced (R6).
    *
    * @param replayNumber positive, and unique within the epoch
+   * @param maxHead an offset beyond which no epoch has sent or will send while this task runs
    */
   public ReplayTask(
-      TaskContext context, int replayNumber, ReplayBasis basis, ChunkBudget chunkBudget) {
+      TaskContext context,
+      int replayNumber,
+      ReplayBasis basis,
+      long maxHead,
+      ChunkBudget chunkBudget) {
     int partition = context.getId().index();
     this.context = context;
     this.replayNumber = replayNumber;
     this.basis = basis;
+    this.maxHead = maxHead;
+    this.startNanos = context.getNanos();
     this.chunkBudget = chunkBudget;
     this.startOffset = context.getTopology().input().startOffsets().get(partition);
     this.gaps = new PartitionGaps(context.getTopology(), partition);
@@ -169,6 +179,19 @@ public final class ReplayTask implements Backfill.Listener {
     return receivers.getSentOffset();
   }
 
+  /**
+   * Returns an offset below the head whose record waits for its Avro schema, and which no task had
+   * passed at this task's start.
+   */
+  public OptionalLong findUnreadOffset() {
+    Output current = output;
+    return current == null
+        ? OptionalLong.empty()
+        : current.backfill().findUnreadOffset(startNanos).stream()
+            .filter(offset -> offset < current.head())
+            .findFirst();
+  }
+
   public long getBackfilledRecordCount() {
     return output == null ? 0 : output.backfill().getBackfilledRecordCount();
   }
@@ -258,13 +281,21 @@ public final class ReplayTask implements Backfill.Listener {
     if (output != null || context.getPlacement().findInputLoss(context.getId()).isPresent()) {
       return;
     }
-    long head = chooseHead(offsets);
+    long head = Math.min(maxHead, chooseHead(offsets));
     evidence.recordHeadLeader(offsets);
     highestSeenOffset = Math.max(highestSeenOffset, head);
     DeltaSender sender =
         new DeltaSender(context, receivers, buffer, () -> describeProgress(head), 0, head);
     Backfill backfill =
-        new Backfill(context, input, receivers, sender, buffer, basis.hotSets(), this, chunkBudget);
+        new Backfill(
+            context,
+            input.withSchemaIdChecks(),
+            receivers,
+            sender,
+            buffer,
+            basis.hotSets(),
+            this,
+            chunkBudget);
     backfill.disableRefill();
     sender.start();
     output = new Output(sender, backfill, head, offsets.leaderEpoch());

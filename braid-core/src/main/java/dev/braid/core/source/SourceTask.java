@@ -115,6 +115,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private boolean isCurrent;
   private long offsetsResponseCount;
 
+  /** All earlier epochs were fenced before this time. */
+  private long startNanos = Clock.NEVER;
+
   /** Exists while the job stops. */
   private @Nullable StopAlignment stopAlignment;
 
@@ -176,11 +179,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.capturedChecksum = metadata.lastBatch();
     this.firstBatches = new FirstBatches(metadata.firstBatches());
     RecordReader records =
-        input.openReader(
-            position,
-            leaderEpochs.findEpochBefore(position),
-            capturedChecksum,
-            context::requestStep);
+        input
+            .withSchemaIdChecks()
+            .openReader(
+                position,
+                leaderEpochs.findEpochBefore(position),
+                capturedChecksum,
+                context::requestStep);
     this.monitor =
         new PartitionMonitor(context, input, clocks, leaderEpochs, gaps, this::handleOffsets);
     this.health = new InputHealth(context, monitor, records);
@@ -250,6 +255,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = 0;
       isCurrent = true;
     }
+    startNanos = context.getNanos();
     sender.start();
   }
 
@@ -307,6 +313,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
     long deadline = readRecords(nowNanos) ? nowNanos : Clock.NEVER;
     deadline = Math.min(deadline, reader.step(nowNanos));
+    maybeLowerHead();
 
     checksums.recordReadOffset(getKnownBatch().lastOffset());
     deadline = Math.min(deadline, Math.min(checksums.step(nowNanos), checkSiblings(nowNanos)));
@@ -781,6 +788,18 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
 
   private long getTrimBlock() {
     return sender.getTrimOffset() / context.getTopology().hotKeyPolicy().blockSize();
+  }
+
+  /**
+   * Ends the recovery at a record that waits for its Avro schema, if no epoch can have passed it.
+   * Otherwise every recovering task would wait for that schema too (R7).
+   */
+  private void maybeLowerHead() {
+    if (!isCurrent && hasHead() && reader.isAtUnreadRecord(startNanos)) {
+      initialHead = Math.min(initialHead, reader.getPosition());
+      isCurrent = true;
+      sender.requestNotices();
+    }
   }
 
   /** Returns whether there may be more records to read at once. */

@@ -16,6 +16,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import dev.braid.server.http.Router;
+import dev.braid.state.object.ObjectStore;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class CoordinatorRoutes {
       Supplier<ClusterState> clusterState,
       NodeClient client,
       TopicAdministrator topics,
+      ObjectStore store,
       DeliveryTracker deliveries,
       FunctionLibrary functions,
       Executor submissionExecutor) {
@@ -69,7 +71,7 @@ public final class CoordinatorRoutes {
     this.submissionExecutor = submissionExecutor;
     directory = new JobDirectory(client, clusterState);
     repairer = new JobRepairer(access, topics, submissionExecutor);
-    submitter = new JobSubmitter(access, client, topics, functions, submissionExecutor);
+    submitter = new JobSubmitter(access, client, topics, store, functions, submissionExecutor);
   }
 
   public void addRoutes(Router router) {

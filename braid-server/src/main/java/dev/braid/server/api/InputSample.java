@@ -7,6 +7,7 @@ import dev.braid.core.job.InputTopic;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.record.RegistryPrefix;
 import dev.braid.core.record.SampleCheck;
+import dev.braid.core.schema.RegistryTopic;
 import dev.braid.core.schema.SchemaException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,15 +21,15 @@ final class InputSample {
 
   private final SampleCheck check;
   private final RegistryClient registry;
-  private final String registryUrl;
+  private final RegistryTopic topic;
   private final List<String> warnings = new ArrayList<>();
   private WriterSchemas schemas = WriterSchemas.NONE;
   private int requestCount;
 
-  private InputSample(SampleCheck check, RegistryClient registry, String registryUrl) {
+  private InputSample(SampleCheck check, RegistryClient registry, RegistryTopic topic) {
     this.check = check;
     this.registry = registry;
-    this.registryUrl = registryUrl;
+    this.topic = topic;
   }
 
   /** Blocks, and returns a warning if the registry has not supplied a schema. */
@@ -39,7 +40,11 @@ final class InputSample {
       topics.sampleInputTopic(source, input, check::addRecord);
       return List.of();
     }
-    InputSample sample = new InputSample(check, topics.createRegistryClient(), url);
+    InputSample sample =
+        new InputSample(
+            check,
+            topics.createRegistryClient(),
+            new RegistryTopic(url, source.listTopics().get(0)));
     topics.sampleInputTopic(source, input, sample::addAvroRecord);
     return sample.warnings;
   }
@@ -55,7 +60,7 @@ final class InputSample {
   private boolean tryResolveSchema(int id) {
     if (!schemas.hasSchema(id) && warnings.isEmpty() && requestCount++ < MAX_REQUEST_COUNT) {
       try {
-        schemas = schemas.withSchema(id, registry.fetchSchema(registryUrl, id).parseSchema());
+        schemas = schemas.withSchema(id, registry.fetchSchema(topic, id).parseSchema());
         check.setSchemas(schemas);
       } catch (SchemaException failure) {
         warnings.add(

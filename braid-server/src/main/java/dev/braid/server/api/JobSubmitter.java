@@ -29,6 +29,7 @@ import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.ProgramSizeCheck;
 import dev.braid.server.http.HttpException;
+import dev.braid.state.object.ObjectStore;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ final class JobSubmitter {
   private final CoordinatorAccess access;
   private final NodeClient client;
   private final TopicAdministrator topics;
+  private final RegistryChange registryChange;
   private final FunctionLibrary functions;
   private final Executor executor;
   private final Semaphore permits = new Semaphore(MAX_PENDING_SUBMISSIONS);
@@ -63,8 +65,10 @@ final class JobSubmitter {
       CoordinatorAccess access,
       NodeClient client,
       TopicAdministrator topics,
+      ObjectStore store,
       FunctionLibrary functions,
       Executor blockingExecutor) {
+    this.registryChange = new RegistryChange(store, topics.createRegistryClient());
     this.functions = functions;
     this.topics = topics;
     this.access = access;
@@ -162,6 +166,7 @@ final class JobSubmitter {
       PlanChange.checkResumption(job, request.plan());
       JobTopology moved = KafkaAddresses.adoptAddresses(job, request.plan());
       StoredJobChecks.checkAddresses(job, moved, topics);
+      registryChange.checkStoredIds(job, request.plan().source());
       return (coordinator, callback) ->
           coordinator
               .getCommands()
@@ -297,6 +302,7 @@ final class JobSubmitter {
       }
     }
     StoredJobChecks.checkAddresses(job, KafkaAddresses.adoptAddresses(job, request.plan()), topics);
+    registryChange.checkStoredIds(job, request.plan().source());
     List<Long> startOffsets = List.of();
     JobTopology grown = job;
     if (!change.addedViews().isEmpty()) {

@@ -159,6 +159,7 @@ public final class CoordinatorNode {
             () -> clusterState,
             runtime.client,
             runtime.topics,
+            runtime.objectStore.bindToLoop(runtime.httpExecutor),
             deliveries,
             runtime.functions,
             submissions)

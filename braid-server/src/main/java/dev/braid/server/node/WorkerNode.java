@@ -7,7 +7,6 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
-import dev.braid.connectors.registry.RegistryClient;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.health.HealthProber;
 import dev.braid.core.host.HostAssignment;
@@ -25,6 +24,7 @@ import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.SourcePool;
 import dev.braid.core.placement.TopicClaim;
+import dev.braid.core.schema.SchemaCache;
 import dev.braid.core.schema.SchemaConnectors;
 import dev.braid.core.schema.SchemaEnvironment;
 import dev.braid.core.source.ChunkBudget;
@@ -78,7 +78,6 @@ public final class WorkerNode {
 
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
-  private static final int REGISTRY_THREAD_COUNT = 4;
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeRuntime runtime;
@@ -86,7 +85,8 @@ public final class WorkerNode {
 
   private final BackgroundPool background;
   private final BackgroundPool groupOffsetPool;
-  private final BackgroundPool registryPool;
+  private final RegistryRequests registryRequests;
+  private final SchemaCache schemaCache;
   private final StoreResources storeResources;
   private final MemoryBudget memory = MemoryBudget.forHeap(HEAP_BYTES);
   private final ChunkBudget chunkBudget;
@@ -116,7 +116,11 @@ public final class WorkerNode {
 
     int threadCount = Math.max(MIN_BACKGROUND_THREAD_COUNT, options.loopCount());
     background = runtime.startPool("background", threadCount);
-    registryPool = runtime.startPool("schema-registry", REGISTRY_THREAD_COUNT);
+    registryRequests =
+        resources.addResource(
+            new RegistryRequests(
+                runtime.info.id() + "-schema-registry", runtime.topics.createRegistryClient()));
+    schemaCache = new SchemaCache(memory);
     groupOffsetPool = runtime.startPool("group-offsets", 1);
     // One thread stays free for sinks and checkpoints.
     chunkBudget =
@@ -241,11 +245,10 @@ public final class WorkerNode {
   }
 
   private SchemaEnvironment createSchemaEnvironment(EventLoop loop) {
-    RegistryClient client = runtime.topics.createRegistryClient();
-    BackgroundExecutor requests = registryPool.bindToLoop(loop);
     return new SchemaEnvironment(
         runtime.objectStore.bindToLoop(loop),
-        (url, id, callback) -> requests.submit(() -> client.fetchSchema(url, id), callback),
+        registryRequests.bindToLoop(loop),
+        schemaCache,
         background.bindToLoop(loop),
         SystemClock.INSTANCE,
         (delayNanos, action) ->

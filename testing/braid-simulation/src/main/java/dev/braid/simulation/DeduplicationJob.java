@@ -16,7 +16,7 @@ import java.util.Map;
 
 /** A job with DISTINCT ON in place of a simulation's own, its producer and its checker. */
 final class DeduplicationJob {
-  private static final String JOB_TEXT =
+  static final String JOB_TEXT =
       """
       CREATE SOURCE events (id VARCHAR NOT NULL) WITH (bootstrap_servers = 'kafka.invalid:9092', topic = 'events');
       CREATE MATERIALIZED VIEW view0 WITH (retention = '%d milliseconds') AS SELECT DISTINCT ON (id) * FROM events;

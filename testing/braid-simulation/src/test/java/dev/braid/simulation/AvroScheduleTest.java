@@ -6,10 +6,12 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.CancelMode;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.simulation.kafka.SimulatedRegistry;
 import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.state.object.ObjectStore;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +55,88 @@ class AvroScheduleTest {
 
     registry.setAvailable(true);
     job.assertConverges();
+  }
+
+  /** A held source leaves the recovery to its replay task. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordThatWaitsForItsSchemaDelaysNoRecovery(boolean isSourceHeld) {
+    job.simulation.getCheckers().getScope().removeBound();
+    job.produceKeyEvents(3);
+    job.assertConverges();
+    registry.setAvailable(false);
+    job.produceKeyEvents(30);
+    job.simulation.runFor(3 * SECOND);
+
+    // Its worker's memory of the lookup is lost, so the next epoch starts a new one.
+    job.faults.crashNode(job.getMachine(SOURCE), /* isSilent= */ false);
+    job.runUntilEpoch(SOURCE, 2);
+    if (isSourceHeld) {
+      job.simulation.runUntil(
+          "the source loads", () -> job.getState(SOURCE) == TaskState.CATCHING_UP);
+      job.faults.restartTask(SOURCE, 30 * SECOND);
+    }
+    job.restartTasks(job.owner, job.partials.get(0), job.partials.get(1));
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(13);
+    registry.setAvailable(true);
+    job.assertConverges();
+  }
+
+  /** Earlier epochs have passed the record, so the head must stay above it. */
+  @Test
+  void recordWhoseStoredSchemaIsUnreadableLowersNoHead() {
+    produceAllSchemas();
+    job.simulation.getCheckers().getScope().removeBound();
+    var reads =
+        bucket
+            .getService()
+            .getInterceptor()
+            .holdItems(request -> request.target().contains("/schemas/"));
+    job.faults.crashCluster();
+    job.faults.healCluster();
+    job.simulation.runFor(20 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.CATCHING_UP);
+    reads.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void reusedIdStopsTheSourceBeforeItsRecord() {
+    produceAllSchemas();
+    job.simulation.getCheckers().getScope().removeBound();
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+    job.simulation.runFor(8 * SECOND);
+
+    registry.reuseIds();
+    job.produceKeyEvents(BLOCK_SIZE);
+    job.simulation.runUntil("the source stops", () -> job.getState(SOURCE) == TaskState.FAILED);
+
+    assertThat(job.simulation.getCheckers().getTaskFailure().getPermittedFailures().get(0).cause())
+        .contains("offset " + 5 * BLOCK_SIZE, "another schema than the job has stored");
+    job.restartTasks(job.owner);
+    job.simulation.runFor(5 * SECOND);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5 * BLOCK_SIZE);
+  }
+
+  @Test
+  void idThatIsReusedBetweenTwoChecksStopsTheSourceBeforeItsRecord() {
+    produceAllSchemas();
+    job.simulation.getCheckers().getScope().removeBound();
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+
+    registry.reuseIds();
+    job.produceKeyEvents(BLOCK_SIZE);
+
+    ExpectedFailure.expectFailure(
+        "A reused schema id is noticed up to 7 s late",
+        "but its source rejected 8",
+        () ->
+            job.simulation.runUntil(
+                "the source stops", () -> job.getState(SOURCE) == TaskState.FAILED));
   }
 
   @Test

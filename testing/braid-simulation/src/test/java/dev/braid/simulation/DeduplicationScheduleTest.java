@@ -10,7 +10,9 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.connector.RecordSizeLimit;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.DerivedSubmission;
+import dev.braid.core.coordinator.PlanChange;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -18,10 +20,13 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.kafka.ResultLogs;
+import dev.braid.sql.JobCompiler;
+import dev.braid.sql.JobFileException;
 import dev.braid.state.store.StoreSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -335,6 +340,19 @@ class DeduplicationScheduleTest {
   }
 
   @Test
+  void sinkIsDroppedOnlyWithItsView() throws JobFileException {
+    startJob(options -> {});
+    JobTopology stored = job.simulation.getTopology();
+    JobPlan otherSink = compileJob("view0", "results1");
+    JobPlan otherView = compileJob("view1", "results1");
+
+    assertThatThrownBy(() -> PlanChange.comparePlans(stored, otherSink, /* allowsDrop= */ true))
+        .hasMessageContaining("can be dropped only with its view");
+    assertThat(PlanChange.comparePlans(stored, otherView, /* allowsDrop= */ true).droppedSinks())
+        .containsExactly(0);
+  }
+
+  @Test
   void stateIsNeitherDividedNorInherited() {
     startJob(options -> {});
 
@@ -349,6 +367,15 @@ class DeduplicationScheduleTest {
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void randomFaultsKeepTheRule(int index) {
     assertThat(SeedRun.runSeed(SeedRun.FIRST_DEDUPLICATION_SEED + index).violation()).isNull();
+  }
+
+  private static JobPlan compileJob(String viewName, String sinkName) throws JobFileException {
+    return JobCompiler.compileJob(
+        DeduplicationJob.JOB_TEXT
+            .formatted(RETENTION_MILLIS)
+            .replace("view0", viewName)
+            .replace("results0", sinkName),
+        Map.of());
   }
 
   private void produceIds(String prefix, int idCount) {

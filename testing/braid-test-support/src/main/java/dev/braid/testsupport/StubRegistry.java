@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class StubRegistry implements AutoCloseable {
         "{\"schema\":" + quoteSchema(schema) + "}");
   }
 
-  /** A redirect leads to schema id 1. */
+  /** A {@code rawPath} with a query takes precedence. A redirect leads to schema id 1. */
   public void setReply(String rawPath, int status, String body) {
     repliesByPath.put(rawPath, new Reply(status, body));
   }
@@ -70,7 +71,10 @@ public final class StubRegistry implements AutoCloseable {
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       authorizations.add(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
-      Reply reply = repliesByPath.getOrDefault(exchange.getRequestURI().getRawPath(), NOT_FOUND);
+      URI uri = exchange.getRequestURI();
+      Reply reply =
+          repliesByPath.getOrDefault(
+              uri.toString(), repliesByPath.getOrDefault(uri.getRawPath(), NOT_FOUND));
       byte[] body = reply.body.getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Location", "/schemas/ids/1");
       exchange.sendResponseHeaders(reply.status, body.length);

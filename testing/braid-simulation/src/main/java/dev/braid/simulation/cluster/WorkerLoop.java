@@ -103,6 +103,7 @@ public final class WorkerLoop {
                     new SchemaEnvironment(
                         infrastructure.bucket().openClient(thread, request -> {}),
                         cluster.getRegistry().openClient(thread),
+                        worker.getSchemaCache(),
                         background,
                         process.getClock(),
                         thread::postAfter)),

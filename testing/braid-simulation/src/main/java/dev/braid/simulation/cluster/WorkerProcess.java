@@ -3,6 +3,7 @@ package dev.braid.simulation.cluster;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
 import dev.braid.core.placement.NodeInfo;
+import dev.braid.core.schema.SchemaCache;
 import dev.braid.core.source.ChunkBudget;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.simulation.runtime.SimulatedProcess;
@@ -21,6 +22,7 @@ public final class WorkerProcess {
   private final SimulatedThread heartbeatThread;
   private final SimulatedDisk disk;
   private final MemoryBudget memory;
+  private final SchemaCache schemaCache;
   private final ChunkBudget chunkBudget = new ChunkBudget(3, 4);
   private final StoreResources storeResources;
   private final List<WorkerLoop> loops = new ArrayList<>();
@@ -33,6 +35,7 @@ public final class WorkerProcess {
     this.disk = disk;
     heartbeatThread = process.startThread("heartbeat");
     memory = cluster.getLimits().createMemoryBudget();
+    schemaCache = new SchemaCache(memory);
     storeResources =
         new StoreResources(cluster.getLimits().store(), memory.getPool(MemoryArea.STATE), disk);
     prober = new SimulatedProber(cluster, this);
@@ -69,6 +72,10 @@ public final class WorkerProcess {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  SchemaCache getSchemaCache() {
+    return schemaCache;
   }
 
   public MemoryBudget getMemory() {

@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 
 /**
  * A schema registry, and the serializer of its producers. Each id orders the fields differently.
- * Once any job has stored an id, the registry gives it another schema, so the checkers find every
- * decoding that does not use the stored one.
+ * Once any job has stored an id, the registry gives it a schema that fits none of its records, so
+ * the checkers find every decoding that does not use the stored one.
  */
 public final class SimulatedRegistry {
   public static final String URL = "http://registry.invalid";
@@ -34,11 +34,15 @@ public final class SimulatedRegistry {
   private static final int SCHEMA_COUNT = 3;
   private static final int RECORDS_PER_SCHEMA = 13;
 
+  private static final StoredSchema UNRELATED_SCHEMA =
+      StoredSchema.ofSchema("{\"type\":\"fixed\",\"name\":\"unrelated\",\"size\":10000000}");
+
   private final Set<String> storedIds = new HashSet<>();
   private List<SourceColumn> columns = List.of();
   private int recordCount;
   private boolean isAvailable = true;
   private boolean isWrong;
+  private boolean areIdsReused;
 
   /** Registers the schemas of a source with {@code newColumns}, whose jobs use {@code bucket}. */
   public void registerSchemas(List<SourceColumn> newColumns, SimulatedBucket bucket) {
@@ -55,9 +59,15 @@ public final class SimulatedRegistry {
     isAvailable = newIsAvailable;
   }
 
-  /** While {@code newIsWrong}, even an id that no job has stored gets another schema. */
+  /** While {@code newIsWrong}, every id gets the schema of the next one. */
   public void setWrong(boolean newIsWrong) {
     isWrong = newIsWrong;
+  }
+
+  /** Makes the registry answer with the schema of the next id, and its producers use that. */
+  public void reuseIds() {
+    isWrong = true;
+    areIdsReused = true;
   }
 
   /** Returns the Avro record with the members of a flat JSON object. */
@@ -67,7 +77,7 @@ public final class SimulatedRegistry {
     ByteWriter record = new ByteWriter();
     record.writeByte(0);
     record.writeInt(Integer.reverseBytes(id));
-    for (SourceColumn column : listFields(id)) {
+    for (SourceColumn column : listFields(areIdsReused ? id + 1 : id)) {
       JsonNode value = members.get(column.name());
       record.writeSignedVarLong(value == null ? 0 : 1);
       if (value != null && value.isTextual()) {
@@ -82,13 +92,15 @@ public final class SimulatedRegistry {
   }
 
   public SchemaRegistry openClient(SimulatedThread thread) {
-    return (url, id, callback) ->
+    return (topic, id, callback) ->
         thread.postAfter(
             LATENCY_NANOS,
             () -> {
               if (isAvailable && id >= 1 && id <= SCHEMA_COUNT) {
                 callback.handleSuccess(
-                    formatSchema(isWrong || storedIds.contains(String.valueOf(id)) ? id + 1 : id));
+                    !isWrong && storedIds.contains(String.valueOf(id))
+                        ? UNRELATED_SCHEMA
+                        : formatSchema(isWrong ? id + 1 : id));
               } else {
                 callback.handleFailure(new SchemaException("the registry has no answer"));
               }

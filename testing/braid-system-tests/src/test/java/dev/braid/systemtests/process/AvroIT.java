@@ -83,7 +83,7 @@ class AvroIT {
     submitJob("carts", registry).expectSuccess();
     waitUntilExact("carts");
 
-    // The registry lacks id 1, and then the job moves to one that has changed id 0.
+    // The registry lacks id 1, and then the job moves to one that lacks id 0.
     sendCarts(2);
     Polling.waitUntilAsserted(
         () ->
@@ -94,6 +94,9 @@ class AvroIT {
         .contains("a sampled record has schema id 1");
     movedRegistry.setSchema(0, SCHEMAS.get(1));
     movedRegistry.setSchema(1, SCHEMAS.get(1));
+    assertThat(submitJob("carts", movedRegistry, "--update").expectFailure())
+        .contains("another schema for id 0");
+    movedRegistry.setReply("/schemas/ids/0", 404, "{}");
     submitJob("carts", movedRegistry, "--update").expectSuccess();
     waitUntilExact("carts");
 
