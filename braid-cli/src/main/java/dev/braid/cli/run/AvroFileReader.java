@@ -1,5 +1,6 @@
 package dev.braid.cli.run;
 
+import java.io.OutputStream;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.avro.MalformedAvroException;
 import dev.braid.core.avro.WriterSchema;
@@ -27,21 +28,28 @@ import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits an Avro container file into its blocks. {@link DataFileStream} only decompresses them,
- * because it takes an empty or a truncated block for the regular end of the file.
+ * Splits an Avro container file into its blocks. Apache Avro's reader takes an empty or a
+ * truncated block for the regular end of the file, and holds a whole block in memory.
  */
 final class AvroFileReader implements RunInput {
   static final int MAGIC_LENGTH = 4;
   private static final byte[] MAGIC = {'O', 'b', 'j', 1};
-  private static final int MAX_BLOCK_BYTES = 1 << 30;
+  private static final int MAX_METADATA_BYTES = 1 << 30;
 
-  private record Block(long index, long recordCount, byte[] content) {}
+  /** Each thread holds one block up to this size. Only one thread at a time reads a larger one. */
+  private static final int MAX_BUFFERED_BYTES = 2 << 20;
+
+  private record Block(long index, long recordCount, long length, InputStream content) {}
+
+  private interface FramingRead<T> {
+    T readValue() throws IOException;
+  }
 
   private final InputStream input;
   private final Decoder decoder;
   private final LongConsumer onProgress;
   private final WriterSchema.Parsed schema;
-  private final String codec;
+  private final AvroCodec codec;
   private final byte[] syncMarker = new byte[DataFileConstants.SYNC_SIZE];
   private long blockCount;
   private long readByteCount;
@@ -63,8 +71,7 @@ final class AvroFileReader implements RunInput {
       }
       decoder.readFixed(syncMarker);
       schema = WriterSchema.parseSchema(metadata.getOrDefault(DataFileConstants.SCHEMA, ""));
-      codec = metadata.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC);
-      CodecFactory unused = CodecFactory.fromString(codec);
+      codec = AvroCodec.parseName(metadata.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC));
     } catch (IOException | RuntimeException invalid) {
       throw new IOException("as an Avro file: " + describeFailure(invalid), invalid);
     }
@@ -77,48 +84,77 @@ final class AvroFileReader implements RunInput {
   @Override
   public void evaluateChunks(ChunkEvaluator evaluator, SummaryConsumer summaries)
       throws IOException {
-    for (Block block; !Thread.interrupted() && (block = readBlock()) != null; ) {
-      try {
-        ByteBuffer values = decompressBlock(block.content);
-        byte[] bytes = new byte[RegistryPrefix.LENGTH + values.remaining()];
-        values.get(bytes, RegistryPrefix.LENGTH, values.remaining());
-        summaries.addSummary(
-            block.index, evaluator.evaluateAvroBlock(bytes, block.recordCount, schema));
-      } catch (MalformedAvroException | AvroRuntimeException | NoSuchElementException damaged) {
-        throw createBlockFailure(block.index, damaged);
-      } catch (NoClassDefFoundError missingLibrary) {
-        throw new IOException("the Avro codec '" + codec + "' is not supported", missingLibrary);
-      }
+    for (Block block; !Thread.interrupted() && (block = readBlock(evaluator, summaries)) != null; ) {
+      summaries.addSummary(block.index, evaluateBlock(block, evaluator));
     }
   }
 
-  private synchronized @Nullable Block readBlock() throws IOException {
-    input.mark(1);
-    if (input.read() < 0) {
-      return null;
+  /** Returns the next block that fits in memory. It evaluates larger ones while it reads them. */
+  private synchronized @Nullable Block readBlock(
+      ChunkEvaluator evaluator, SummaryConsumer summaries) throws IOException {
+    while (hasMoreBlocks()) {
+      long index = blockCount++;
+      long recordCount = readFraming(index, decoder::readLong);
+      long length = readFraming(index, decoder::readLong);
+      InputStream content = new BlockInputStream(input, length, this::countBytes);
+      if (length <= MAX_BUFFERED_BYTES) {
+        byte[] bytes = readFraming(index, content::readAllBytes);
+        checkBlockEnd(index, recordCount, content);
+        return new Block(index, recordCount, length, new ByteArrayInputStream(bytes));
+      }
+      InputSummary summary = evaluateBlock(new Block(index, recordCount, length, content), evaluator);
+      checkBlockEnd(index, recordCount, content);
+      summaries.addSummary(index, summary);
     }
+    return null;
+  }
+
+  private boolean hasMoreBlocks() throws IOException {
+    input.mark(1);
+    boolean hasByte = input.read() >= 0;
     input.reset();
+    return hasByte;
+  }
+
+  private void checkBlockEnd(long index, long recordCount, InputStream content) throws IOException {
+    byte[] marker = new byte[syncMarker.length];
     try {
-      long recordCount = decoder.readLong();
-      byte[] content = readSizedBytes();
-      byte[] marker = new byte[syncMarker.length];
+      content.transferTo(OutputStream.nullOutputStream());
       decoder.readFixed(marker);
       if (recordCount < 0 || !Arrays.equals(marker, syncMarker)) {
         throw new IOException("its record count or its sync marker is wrong");
       }
-      readByteCount += content.length;
-      onProgress.accept(readByteCount);
-      return new Block(blockCount++, recordCount, content);
     } catch (IOException damaged) {
-      throw createBlockFailure(blockCount, damaged);
+      throw createBlockFailure(index, damaged);
+    }
+  }
+
+  private InputSummary evaluateBlock(Block block, ChunkEvaluator evaluator) throws IOException {
+    try (InputStream values = codec.openStream(block.content, block.length)) {
+      return evaluator.evaluateAvroBlock(new AvroRecordReader(values, block.recordCount, schema));
+    } catch (MalformedAvroException | IOException damaged) {
+      throw createBlockFailure(block.index, damaged);
+    }
+  }
+
+  private void countBytes(long byteCount) {
+    readByteCount += byteCount;
+    onProgress.accept(readByteCount);
+  }
+
+  private static <T> T readFraming(long blockIndex, FramingRead<T> read) throws IOException {
+    try {
+      return read.readValue();
+    } catch (IOException damaged) {
+      throw createBlockFailure(blockIndex, damaged);
     }
   }
 
   /** A damaged length allocates no more than the file holds. */
   private byte[] readSizedBytes() throws IOException {
     long length = decoder.readLong();
-    if (length < 0 || length > MAX_BLOCK_BYTES) {
-      throw new IOException("the length " + length + " is not from 0 to " + MAX_BLOCK_BYTES);
+    if (length < 0 || length > MAX_METADATA_BYTES) {
+      throw new IOException("the length " + length + " is not from 0 to " + MAX_METADATA_BYTES);
     }
     byte[] content = input.readNBytes((int) length);
     if (content.length < length) {
@@ -127,43 +163,13 @@ final class AvroFileReader implements RunInput {
     return content;
   }
 
-  /** The library exposes its codecs only through files, so this builds a file of one block. */
-  private ByteBuffer decompressBlock(byte[] content) throws IOException {
-    if (codec.equals(DataFileConstants.NULL_CODEC)) {
-      return ByteBuffer.wrap(content);
-    }
-    ByteWriter file = new ByteWriter(content.length + 256);
-    file.writeBytes(MAGIC, 0, MAGIC_LENGTH);
-    file.writeSignedVarLong(2);
-    for (String text :
-        List.of(DataFileConstants.SCHEMA, "\"null\"", DataFileConstants.CODEC, codec)) {
-      writeSizedBytes(text.getBytes(StandardCharsets.UTF_8), file);
-    }
-    file.writeSignedVarLong(0);
-    file.writeBytes(syncMarker, 0, syncMarker.length);
-    file.writeSignedVarLong(1);
-    writeSizedBytes(content, file);
-    file.writeBytes(syncMarker, 0, syncMarker.length);
-    try (DataFileStream<Object> stream =
-        new DataFileStream<>(
-            new ByteArrayInputStream(file.getArray(), 0, file.size()),
-            new GenericDatumReader<>())) {
-      return stream.nextBlock();
-    }
-  }
-
-  private static void writeSizedBytes(byte[] bytes, ByteWriter target) {
-    target.writeSignedVarLong(bytes.length);
-    target.writeBytes(bytes, 0, bytes.length);
-  }
-
   private static IOException createBlockFailure(long blockIndex, Exception cause) {
     return new IOException(
         "Avro block %d is damaged: %s".formatted(blockIndex + 1, describeFailure(cause)), cause);
   }
 
   private static String describeFailure(Exception failure) {
-    return failure instanceof EOFException || failure instanceof NoSuchElementException
+    return failure instanceof EOFException
         ? "it ends early"
         : String.valueOf(failure.getMessage());
   }

@@ -90,25 +90,12 @@ final class ChunkEvaluator implements DeltaConsumer {
     return summary;
   }
 
-  /**
-   * Evaluates the {@code recordCount} values of {@code schema} that follow {@link
-   * RegistryPrefix#LENGTH} spare bytes. It overwrites {@code bytes}.
-   *
-   * @throws MalformedAvroException if the values cannot be told apart
-   */
-  InputSummary evaluateAvroBlock(byte[] bytes, long recordCount, WriterSchema.Parsed schema) {
+  InputSummary evaluateAvroBlock(AvroRecordReader records) throws IOException {
     InputSummary summary = new InputSummary(localRows.length);
-    evaluator.setSchemas(WriterSchemas.NONE.withSchema(0, schema));
-    AvroCursor cursor = new AvroCursor();
-    cursor.startRecord(bytes, RegistryPrefix.LENGTH, bytes.length);
-    cursor.countValues(recordCount, 1);
-    for (long index = 0; index < recordCount; index++) {
-      // The prefix of schema id 0 replaces the end of the previous record.
-      int start = cursor.getPosition() - RegistryPrefix.LENGTH;
-      Arrays.fill(bytes, start, cursor.getPosition(), (byte) 0);
-      cursor.startRecord(bytes, cursor.getPosition(), bytes.length);
-      cursor.skipValue(schema.type(), 1);
-      String reason = evaluator.evaluateRecord(bytes, start, cursor.getPosition() - start, this);
+    evaluator.setSchemas(WriterSchemas.NONE.withSchema(0, records.getSchema()));
+    while (records.advanceRecord()) {
+      String reason =
+          evaluator.evaluateRecord(records.getBytes(), records.getStart(), records.getLength(), this);
       if (reason == null) {
         summary.addAcceptedLine();
       } else {
@@ -118,7 +105,6 @@ final class ChunkEvaluator implements DeltaConsumer {
         summary.markLastLineUnmatched();
       }
     }
-    cursor.checkEnd();
     return summary;
   }
 

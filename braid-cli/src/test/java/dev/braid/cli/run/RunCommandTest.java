@@ -259,6 +259,27 @@ class RunCommandTest {
     assertThat(output.toString()).isEmpty();
   }
 
+  @Test
+  void avroRecordWithExcessiveNestingIsRejected() throws IOException {
+    Schema schema =
+        SchemaBuilder.record("r").fields().optionalString("k").requiredLong("n").name("next").type().optional().type("r").endRecord();
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+      writer.create(schema, file);
+      for (int length : new int[] {1, 120, 2}) {
+        GenericRecord list = null;
+        for (int index = 0; index < length; index++) {
+          list = new GenericRecordBuilder(schema).set("k", "a").set("n", 5L).set("next", list).build();
+        }
+        writer.append(list);
+      }
+    }
+
+    assertThat(runAvroJob(file.toByteArray())).isZero();
+    assertThat(output.toString().lines()).containsExactly(formatRow("a", 10, 2));
+    assertThat(errors.toString()).contains("record 2: ", "nesting beyond 200 levels");
+  }
+
   /** Appends the same records to {@code json}. */
   private static byte[] createAvroFile(String codec, StringBuilder json) throws IOException {
     Schema schema =

@@ -1,5 +1,8 @@
 package dev.braid.core.avro;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.avro.Schema;
+import java.util.ArrayDeque;
 import dev.braid.base.bytes.ByteWords;
 
 /**
@@ -14,7 +17,20 @@ public final class AvroCursor {
   private static final int BASE_VALUE_COUNT = 1 << 16;
 
   private static final int VALUES_PER_BYTE = 16;
+  private static final int EXCESSIVE_DEPTH = 1 << 18;
+  private static final int EXCESSIVE_VALUE_COUNT = 1 << 26;
   private static final byte[] NO_BYTES = {};
+
+  private static final class OpenContainer {
+    final AvroType type;
+
+    /** The passed fields of a record, or the remaining entries in the block of an array or map. */
+    long count;
+
+    OpenContainer(AvroType type) {
+      this.type = type;
+    }
+  }
 
   private byte[] bytes = NO_BYTES;
   private int start;
@@ -168,6 +184,47 @@ public final class AvroCursor {
       case ARRAY -> skipEntries(type.getChild(0), /* hasKeys= */ false, depth);
       case MAP -> skipEntries(type.getChild(0), /* hasKeys= */ true, depth);
     }
+  }
+
+  /**
+   * Passes a value that may exceed the limits on a record, because a file has to find the record
+   * after it. It needs no recursion, and its own limits only bound its time and memory.
+   */
+  public void skipExcessiveValue(AvroType type) {
+    remainingValueCount += EXCESSIVE_VALUE_COUNT;
+    ArrayDeque<OpenContainer> containers = new ArrayDeque<>();
+    for (AvroType next = type; next != null; next = findNextMember(containers)) {
+      while (next.getKind() == Schema.Type.UNION) {
+        next = next.getChild(readIndex(next.getChildCount()));
+      }
+      switch (next.getKind()) {
+        case RECORD, ARRAY, MAP -> containers.push(new OpenContainer(next));
+        default -> skipValue(next, 1);
+      }
+      if (containers.size() > EXCESSIVE_DEPTH) {
+        throw createFailure("nesting beyond " + EXCESSIVE_DEPTH + " levels");
+      }
+    }
+  }
+
+  /** Closes the containers that have ended, and returns the type of the next value in the rest. */
+  private @Nullable AvroType findNextMember(ArrayDeque<OpenContainer> containers) {
+    for (OpenContainer open; (open = containers.peek()) != null; containers.pop()) {
+      AvroType type = open.type;
+      if (type.getKind() == Schema.Type.RECORD) {
+        if (open.count < type.getChildCount()) {
+          countValues(1, 1);
+          return type.getChild((int) open.count++);
+        }
+      } else if (open.count > 0 || (open.count = readBlockCount(1)) > 0) {
+        open.count--;
+        if (type.getKind() == Schema.Type.MAP) {
+          skipSizedBytes();
+        }
+        return type.getChild(0);
+      }
+    }
+    return null;
   }
 
   private void skipFields(AvroType type, int depth) {
