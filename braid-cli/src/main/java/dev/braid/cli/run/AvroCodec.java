@@ -1,7 +1,6 @@
 package dev.braid.cli.run;
 
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +51,7 @@ enum AvroCodec {
   private static InputStream openSnappyStream(InputStream block, long length) throws IOException {
     InputStream compressed = new BlockInputStream(block, length, byteCount -> {});
     InputStream values =
-new SnappyCompressorInputStream(new BufferedInputStream(compressed), SNAPPY_WINDOW_BYTES);
+        new SnappyCompressorInputStream(new BufferedInputStream(compressed), SNAPPY_WINDOW_BYTES);
     return new CheckedInputStream(values, new CRC32()) {
       @Override
       public int read(byte[] target, int offset, int maxCount) throws IOException {

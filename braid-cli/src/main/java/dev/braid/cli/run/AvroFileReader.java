@@ -1,35 +1,26 @@
 package dev.braid.cli.run;
 
-import java.io.OutputStream;
-import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.avro.MalformedAvroException;
 import dev.braid.core.avro.WriterSchema;
-import dev.braid.core.record.RegistryPrefix;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
-import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits an Avro container file into its blocks. Apache Avro's reader takes an empty or a
- * truncated block for the regular end of the file, and holds a whole block in memory.
+ * Splits an Avro container file into its blocks. Apache Avro's reader takes an empty or a truncated
+ * block for the regular end of the file, and holds a whole block in memory.
  */
 final class AvroFileReader implements RunInput {
   static final int MAGIC_LENGTH = 4;
@@ -71,7 +62,9 @@ final class AvroFileReader implements RunInput {
       }
       decoder.readFixed(syncMarker);
       schema = WriterSchema.parseSchema(metadata.getOrDefault(DataFileConstants.SCHEMA, ""));
-      codec = AvroCodec.parseName(metadata.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC));
+      codec =
+          AvroCodec.parseName(
+              metadata.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC));
     } catch (IOException | RuntimeException invalid) {
       throw new IOException("as an Avro file: " + describeFailure(invalid), invalid);
     }
@@ -84,7 +77,8 @@ final class AvroFileReader implements RunInput {
   @Override
   public void evaluateChunks(ChunkEvaluator evaluator, SummaryConsumer summaries)
       throws IOException {
-    for (Block block; !Thread.interrupted() && (block = readBlock(evaluator, summaries)) != null; ) {
+    for (Block block;
+        !Thread.interrupted() && (block = readBlock(evaluator, summaries)) != null; ) {
       summaries.addSummary(block.index, evaluateBlock(block, evaluator));
     }
   }
@@ -102,7 +96,8 @@ final class AvroFileReader implements RunInput {
         checkBlockEnd(index, recordCount, content);
         return new Block(index, recordCount, length, new ByteArrayInputStream(bytes));
       }
-      InputSummary summary = evaluateBlock(new Block(index, recordCount, length, content), evaluator);
+      InputSummary summary =
+          evaluateBlock(new Block(index, recordCount, length, content), evaluator);
       checkBlockEnd(index, recordCount, content);
       summaries.addSummary(index, summary);
     }
@@ -169,8 +164,6 @@ final class AvroFileReader implements RunInput {
   }
 
   private static String describeFailure(Exception failure) {
-    return failure instanceof EOFException
-        ? "it ends early"
-        : String.valueOf(failure.getMessage());
+    return failure instanceof EOFException ? "it ends early" : String.valueOf(failure.getMessage());
   }
 }

@@ -1,9 +1,6 @@
 package dev.braid.cli.run;
 
 import dev.braid.base.bytes.ByteWords;
-import dev.braid.core.avro.AvroCursor;
-import dev.braid.core.avro.MalformedAvroException;
-import dev.braid.core.avro.WriterSchema;
 import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
@@ -95,7 +92,8 @@ final class ChunkEvaluator implements DeltaConsumer {
     evaluator.setSchemas(WriterSchemas.NONE.withSchema(0, records.getSchema()));
     while (records.advanceRecord()) {
       String reason =
-          evaluator.evaluateRecord(records.getBytes(), records.getStart(), records.getLength(), this);
+          evaluator.evaluateRecord(
+              records.getBytes(), records.getStart(), records.getLength(), this);
       if (reason == null) {
         summary.addAcceptedLine();
       } else {

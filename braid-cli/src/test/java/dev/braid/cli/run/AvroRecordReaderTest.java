@@ -81,7 +81,8 @@ class AvroRecordReaderTest {
       }
     }
     int length = file.size() - headerLength - DataFileConstants.SYNC_SIZE;
-    Decoder decoder = DecoderFactory.get().binaryDecoder(file.toByteArray(), headerLength, length, null);
+    Decoder decoder =
+        DecoderFactory.get().binaryDecoder(file.toByteArray(), headerLength, length, null);
     assertThat(decoder.readLong()).isEqualTo(RECORD_COUNT);
     return decoder.readBytes(null).array();
   }

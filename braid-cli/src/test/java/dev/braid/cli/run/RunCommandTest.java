@@ -262,14 +262,23 @@ class RunCommandTest {
   @Test
   void avroRecordWithExcessiveNestingIsRejected() throws IOException {
     Schema schema =
-        SchemaBuilder.record("r").fields().optionalString("k").requiredLong("n").name("next").type().optional().type("r").endRecord();
+        SchemaBuilder.record("r")
+            .fields()
+            .optionalString("k")
+            .requiredLong("n")
+            .name("next")
+            .type()
+            .optional()
+            .type("r")
+            .endRecord();
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
       writer.create(schema, file);
       for (int length : new int[] {1, 120, 2}) {
         GenericRecord list = null;
         for (int index = 0; index < length; index++) {
-          list = new GenericRecordBuilder(schema).set("k", "a").set("n", 5L).set("next", list).build();
+          list =
+              new GenericRecordBuilder(schema).set("k", "a").set("n", 5L).set("next", list).build();
         }
         writer.append(list);
       }

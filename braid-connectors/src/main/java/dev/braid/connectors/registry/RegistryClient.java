@@ -20,15 +20,33 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.hc.client5.http.ClientProtocolException;
+import org.apache.hc.client5.http.DnsResolver;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.config.TlsConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.MalformedChunkCodingException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.Timeout;
 
 /**
  * Fetches schemas by id. The calls block, and may come from several threads. A job chooses the URL,
  * so it follows no redirect, and quotes no response that is not a registry's.
  */
-public record RegistryClient(List<RegistryCredentials> credentials) {
+public record RegistryClient(List<RegistryCredentials> credentials, DnsResolver resolver) {
   /** Bounds the connection, each read, and the whole body of each response. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+  private static final int MAX_HEADER_COUNT = 200;
   private static final int MAX_REFERENCE_COUNT = 200;
 
   /** Bounds a response, in which the schema is escaped, and the sum of a schema's references. */
@@ -39,6 +57,10 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
   /** Jobs that read JSON never load it. */
   private static final class Mapper {
     static final ObjectMapper INSTANCE = new ObjectMapper();
+  }
+
+  public RegistryClient(List<RegistryCredentials> credentials) {
+    this(credentials, SystemDefaultDnsResolver.INSTANCE);
   }
 
   /** Returns a schema that can be parsed, or the rejection of an id that has another format. */
@@ -134,20 +156,16 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
   }
 
   private byte[] fetchBody(String url, String path) throws IOException, SchemaException {
-    HttpURLConnection connection =
-        (HttpURLConnection) URI.create(url + path).toURL().openConnection();
+    HttpGet request = new HttpGet(URI.create(url + path));
+    request.setHeader("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    credentials.stream()
+        .filter(each -> each.appliesTo(url))
+        .findFirst()
+        .ifPresent(each -> request.setHeader("Authorization", each.getAuthorization()));
+    CloseableHttpClient client = createHttpClient();
     try {
-      connection.setInstanceFollowRedirects(false);
-      connection.setConnectTimeout((int) TIMEOUT.toMillis());
-      connection.setReadTimeout((int) TIMEOUT.toMillis());
-      connection.setRequestProperty(
-          "Accept", "application/vnd.schemaregistry.v1+json, application/json");
-      credentials.stream()
-          .filter(each -> each.appliesTo(url))
-          .findFirst()
-          .ifPresent(
-              each -> connection.setRequestProperty("Authorization", each.getAuthorization()));
-      int status = connection.getResponseCode();
+      ClassicHttpResponse response = client.executeOpen(null, request, null);
+      int status = response.getCode();
       if (status != HttpURLConnection.HTTP_OK) {
         throw new SchemaException(
             describeFailure(
@@ -156,10 +174,49 @@ public record RegistryClient(List<RegistryCredentials> credentials) {
             status == HttpURLConnection.HTTP_NOT_FOUND
                 || status == HttpURLConnection.HTTP_FORBIDDEN);
       }
-      return readBody(url, connection.getInputStream());
+      return readBody(url, response.getEntity().getContent());
+    } catch (ClientProtocolException | MalformedChunkCodingException notHttp) {
+      // Its message could quote the response.
+      throw createFailure(url, "answers GET " + path + " without valid HTTP");
     } finally {
-      connection.disconnect();
+      // Closing the response would first read the rest of its body.
+      client.close(CloseMode.IMMEDIATE);
     }
+  }
+
+  /** Unlike the JDK's clients, this one tries each address of a host name. */
+  private CloseableHttpClient createHttpClient() {
+    Timeout timeout = Timeout.of(TIMEOUT);
+    Http1Config headerLimits =
+        Http1Config.custom()
+            .setMaxLineLength(MAX_HEADER_BYTES)
+            .setMaxHeaderCount(MAX_HEADER_COUNT)
+            .build();
+    return HttpClients.custom()
+        .useSystemProperties()
+        .setConnectionManager(
+            PoolingHttpClientConnectionManagerBuilder.create()
+                .useSystemProperties()
+                .setDnsResolver(resolver)
+                .setConnectionFactory(
+                    ManagedHttpClientConnectionFactory.builder().http1Config(headerLimits).build())
+                .setDefaultTlsConfig(TlsConfig.custom().setHandshakeTimeout(timeout).build())
+                .setDefaultConnectionConfig(
+                    ConnectionConfig.custom()
+                        .setConnectTimeout(timeout)
+                        .setSocketTimeout(timeout)
+                        .build())
+                .build())
+        .setDefaultRequestConfig(
+            RequestConfig.custom()
+                .setProtocolUpgradeEnabled(false)
+                .setAuthenticationEnabled(false)
+                .build())
+        .disableRedirectHandling()
+        .disableAutomaticRetries()
+        .disableContentCompression()
+        .disableCookieManagement()
+        .build();
   }
 
   private static byte[] readBody(String url, InputStream input)

@@ -9,7 +9,9 @@ import dev.braid.core.schema.RegistryTopic;
 import dev.braid.core.schema.SchemaException;
 import dev.braid.core.schema.StoredSchema;
 import dev.braid.testsupport.StubRegistry;
+import java.net.InetAddress;
 import java.util.List;
+import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +116,22 @@ class RegistryClientTest {
     assertThat(client.fetchSchema(topic, 7).text()).contains("cart", "long");
     assertThat(client.fetchSchema(new RegistryTopic(registry.getUrl(), "clicks"), 7).text())
         .isEqualTo("\"string\"");
+  }
+
+  @Test
+  void nextAddressOfANameIsTried() throws Exception {
+    InMemoryDnsResolver resolver = new InMemoryDnsResolver();
+    // The stub listens only on the second.
+    resolver.add(
+        "registry.invalid",
+        InetAddress.getByAddress(new byte[] {127, 0, 0, 2}),
+        InetAddress.getLoopbackAddress());
+    String url = registry.getUrl().replace("127.0.0.1", "registry.invalid");
+    registry.setSchema(7, "\"long\"");
+
+    assertThat(
+            new RegistryClient(List.of(), resolver).fetchSchema(new RegistryTopic(url, "carts"), 7))
+        .isEqualTo(StoredSchema.ofSchema("\"long\""));
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.braid.core.avro;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.avro.Schema;
-import java.util.ArrayDeque;
 import dev.braid.base.bytes.ByteWords;
+import java.util.ArrayDeque;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads Avro's binary encoding in place, without allocation. Every read may throw {@link

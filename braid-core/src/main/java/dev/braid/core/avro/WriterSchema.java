@@ -35,7 +35,7 @@ public sealed interface WriterSchema {
   record Rejected(String reason) implements WriterSchema {
     @Override
     public long getMemoryBytes() {
-      return 128 + reason.length();
+      return 128L + reason.length();
     }
   }
 
