@@ -6,6 +6,6 @@
 
 **Cause.** A transaction has one record batch for each partition, so one batch of rows can take thousands. Only its end counted as progress.
 
-**Fix.** Each transaction counts, for the writer's health and for a stop. A throttle or an earlier failure is still reported. Smaller batches would not have sufficed, because one frame alone can take 2,000 transactions.
+**Fix.** Each transaction counts, for the writer's health and for a stop. That alone did not fix the cancellation, because the owner gives up, and it sees only confirmations. So the sink's status to an owner whose frame waits counts the transactions too. A throttle or an earlier failure is still reported. Smaller batches would not have sufficed, because one frame alone can take 2,000 transactions.
 
-**Test.** `WriterHealthTest.batchThatTakesManyTransactionsIsNoProblem`.
+**Test.** `WriterHealthTest.batchThatTakesManyTransactionsIsNoProblem` and `CancelScheduleTest.cancellationWaitsForABatchThatTakesManyTransactions`.

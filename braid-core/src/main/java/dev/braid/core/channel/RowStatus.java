@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  *     above these offsets and those of higher leader epochs, and this subscription needs every row.
  * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
+ * @param transactionCount from a sink: it rises while the sink commits a batch that the unconfirmed
+ *     frame is in or behind. Otherwise it is 0.
  */
 public record RowStatus(
     Subscription subscription,
@@ -32,7 +34,8 @@ public record RowStatus(
     ResultPosition resultPosition,
     ResultPosition retainedPosition,
     List<RejectedRow> rejectedRows,
-    long horizonMillis)
+    long horizonMillis,
+    long transactionCount)
     implements Payload {
   public static RowStatus readFrom(ByteReader reader) {
     return new RowStatus(
@@ -44,7 +47,8 @@ public record RowStatus(
         ResultPosition.readFrom(reader),
         ResultPosition.readFrom(reader),
         Stream.generate(() -> RejectedRow.readFrom(reader)).limit(reader.readCount()).toList(),
-        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME);
+        reader.hasRemaining() ? reader.readSignedVarLong() : Horizon.NO_TIME,
+        reader.hasRemaining() ? reader.readVarLong() : 0);
   }
 
   @Override
@@ -58,8 +62,11 @@ public record RowStatus(
     retainedPosition.writeTo(writer);
     writer.writeVarLong(rejectedRows.size());
     rejectedRows.forEach(row -> row.writeTo(writer));
-    if (horizonMillis != Horizon.NO_TIME) {
+    if (horizonMillis != Horizon.NO_TIME || transactionCount != 0) {
       writer.writeSignedVarLong(horizonMillis);
+    }
+    if (transactionCount != 0) {
+      writer.writeVarLong(transactionCount);
     }
   }
 }

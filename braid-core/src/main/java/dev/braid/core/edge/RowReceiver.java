@@ -37,6 +37,11 @@ public final class RowReceiver implements Subscriptions.Receiver {
       return Horizon.NO_TIME;
     }
 
+    /** Returns {@link RowStatus#transactionCount}. */
+    default long getTransactionCount(int edge) {
+      return 0;
+    }
+
     /** Returns {@link RowStatus#coveredStamp}. */
     default long getCoveredStamp(int edge) {
       return 0;
@@ -222,6 +227,7 @@ public final class RowReceiver implements Subscriptions.Receiver {
         listener.getResultPosition(),
         retainedPositions.getOrDefault(edge, ResultPosition.NONE),
         rejectedRowsByEdge.getOrDefault(edge, List.of()),
-        listener.getHorizonMillis());
+        listener.getHorizonMillis(),
+        listener.getTransactionCount(edge));
   }
 }

@@ -65,6 +65,7 @@ public final class RowSender {
 
   private final long[] readyNanos;
   private final long[] progressNanos;
+  private final long[] transactionCounts;
   private final BitSet edgesAwaitingConfirmation = new BitSet();
   private final BitSet edgesWithLaggingReceiver = new BitSet();
   private final BitSet edgesWithConfirmedSnapshot = new BitSet(0);
@@ -114,6 +115,7 @@ public final class RowSender {
     this.maxFrameBytes = context.getSettings().maxFrameBytes();
     Arrays.fill(readyNanos, context.getNanos());
     this.progressNanos = readyNanos.clone();
+    this.transactionCounts = new long[progressNanos.length];
   }
 
   public void setMaxFrameBytes(int maxFrameBytes) {
@@ -219,6 +221,10 @@ public final class RowSender {
     if (match != Subscribers.Match.STALE) {
       edgesWithLaggingReceiver.set(edge, status.isLagging());
       table.handleHorizon(edge, status.horizonMillis());
+      if (status.transactionCount() != 0 && status.transactionCount() != transactionCounts[edge]) {
+        transactionCounts[edge] = status.transactionCount();
+        progressNanos[edge] = context.getNanos();
+      }
     }
     boolean isPositionChecked = status.confirmedSequence() > 0;
     if (match != Subscribers.Match.STALE && isPositionChecked && context.getLease().isValid()) {

@@ -115,6 +115,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   private long writtenRowCount;
   private long transactionCount;
   private long lossCount;
+  private long batchStartTransactionCount;
 
   public SinkTask(TaskContext context, DiskCache disk) {
     JobTopology topology = context.getTopology();
@@ -202,6 +203,16 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   @Override
   public ResultPosition getResultPosition() {
     return checkedWriter.getPosition();
+  }
+
+  @Override
+  public long getTransactionCount(int edge) {
+    boolean waitsForCommit =
+        state == SinkState.COMMITTING
+            && (isInOpenTransaction(edge)
+                || readyFrames.stream().anyMatch(ready -> ready.edge() == edge));
+    long count = writer.countTransactions();
+    return waitsForCommit && count > batchStartTransactionCount ? count : 0;
   }
 
   @Override
@@ -515,6 +526,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
       handleLowerVersion();
     }
     ResultBatch batch = transaction.batch();
+    batchStartTransactionCount = writer.countTransactions();
     if (batch.getRecordCount() == 0) {
       if (openFrames.stream().anyMatch(open -> open.frame().isPositionCheck())) {
         transitionTo(SinkState.COMMITTING);

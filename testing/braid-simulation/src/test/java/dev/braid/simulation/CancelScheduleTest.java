@@ -247,6 +247,24 @@ class CancelScheduleTest {
   }
 
   @Test
+  void cancellationWaitsForABatchThatTakesManyTransactions() {
+    var commits = job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(commits);
+
+    requestCancellation(CancelMode.CHECKPOINT);
+    for (int second = 0; second < 60; second++) {
+      simulation.getKafka().addPartialCommit();
+      simulation.runFor(SECOND);
+    }
+
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CHECKPOINTING);
+    commits.releaseItems();
+    simulation.runFor(5 * SECOND);
+    assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+  }
+
+  @Test
   void rowsDoNotCountAsDeliveredIfAnIdleSinkHasFailed() {
     simulation.runFor(2 * SECOND);
     simulation.getCheckers().getTaskFailure().permitFailures(task -> task.kind() == TaskKind.SINK);

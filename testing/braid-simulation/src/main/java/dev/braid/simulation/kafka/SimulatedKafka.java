@@ -65,6 +65,7 @@ public final class SimulatedKafka {
   private Map<Integer, Long> groupOffsets = Map.of();
   private int recreationCount;
   private boolean permitsAppends;
+  private long partialCommitCount;
   private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
   public SimulatedKafka(
@@ -182,6 +183,15 @@ public final class SimulatedKafka {
 
   boolean permitsAppends() {
     return permitsAppends;
+  }
+
+  /** Makes each writer report one more transaction of the batch that it is committing. */
+  public void addPartialCommit() {
+    partialCommitCount++;
+  }
+
+  long getPartialCommitCount() {
+    return partialCommitCount;
   }
 
   RecordSizeLimit getSizeLimit() {

@@ -137,6 +137,11 @@ final class SimulatedResultWriter implements ResultWriter {
   }
 
   @Override
+  public long countTransactions() {
+    return kafka.getPartialCommitCount();
+  }
+
+  @Override
   public RecordSizeLimit getSizeLimit() {
     return kafka.getSizeLimit();
   }
