@@ -27,6 +27,8 @@ The prefix gets 12 bits of the hash. Tables index by the upper 32 bits, so with 
 collide, and with 16 bits a table would degrade from about 49,000 items on. With 12 bits that limit is about 786,000 by
 calculation, and a read scans 1/4,096 of an owner's state besides the prefix. Neither limit was measured.
 
+[ranking-budgets.md](ranking-budgets.md) has the later limits on memory, scans and polls.
+
 ## Mistakes
 
 - The owner first kept the view's plan from its start. An update can append an output column without a restart, so

@@ -9,6 +9,7 @@ in the same way, and a ranking's read assumed keys of 64 bytes.
 
 **Fix.** A running read can grow its reservation (`ReadEviction.tryReserveBytes`), which evicts the longest-waiting reads as a new read does. Without room,
 a ranked read gets 503 and a list ends its page. A failed read also cancels the queries to its other owners.
+An owner also loaded 64 pages at once, whatever its share of memory. It now loads as many as fit a quarter of that share, and at least two (`PageServerTest`).
 
 **Test.** `PrefixScheduleTest.rankedReadReservesItsRowsAndFailsWithoutRoomForThem`, `RankingScheduleTest.readReservesItsKeysAndFailsWithoutRoomForThem`
 and `ReadLimiterTest.grownReservationsEvictTheOldestReadAndAreReleased`.

@@ -2,6 +2,7 @@ package dev.braid.state;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.state.table.KeyHash;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -87,6 +88,12 @@ public interface LazyTable {
 
   /** Like {@link #readPage(long, int)}, for a page that ends at or before {@code maxEndHash}. */
   PageRead readPage(long fromHash, long maxEndHash, int maxRowCount);
+
+  /**
+   * Like {@link #readPage(long, int)}, for only the keys whose hash's upper 32 bits match {@code
+   * upperHashFilter}. It reads as many blocks, but decodes no other row.
+   */
+  PageRead readFilteredPage(long fromHash, int maxRowCount, IntPredicate upperHashFilter);
 
   /**
    * Starts to read up to {@code maxRowCount} of the first keys of the oldest run. Like {@link

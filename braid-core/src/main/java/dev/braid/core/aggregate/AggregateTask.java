@@ -158,6 +158,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             context.createHeader(MessageType.PAGE_REPLY),
             () -> context.getTopology().plan().views().get(view),
             ownedRows,
+            store::estimateRowCapacity,
             shard,
             parallelism.countOriginalOwners());
     // No epoch restores a state of an earlier release once the task has a backup.
@@ -363,6 +364,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     partialInput.collectStatistics(statistics);
     SinkProgress.findUnfedSink(context.getNanos() - sinkAdditionNanos)
         .ifPresent(statistics.problems()::add);
+    candidates.findStall().ifPresent(statistics.problems()::add);
     checkpointer.collectStatistics(statistics);
     statistics.values().put(TaskMetric.SPLIT_ROWS, slots.countKeys());
     if (expiry != null) {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
@@ -201,6 +202,16 @@ final class OwnedRows implements CandidateServer.Rows {
   @Override
   public PageRead readPage(long fromHash, long maxEndHash, int maxRowCount) {
     return table.readPage(fromHash, maxEndHash, maxRowCount);
+  }
+
+  @Override
+  public PageRead readFilteredPage(long fromHash, int maxRowCount, IntPredicate upperHashFilter) {
+    return table.readFilteredPage(fromHash, maxRowCount, upperHashFilter);
+  }
+
+  @Override
+  public ReadResult completeRow(RowPage.Row row) {
+    return completeRow(row.key(), row.words(), row.blobs(), 0);
   }
 
   @Override

@@ -28,6 +28,7 @@ import dev.braid.core.read.ReadResult;
 import dev.braid.core.read.ReadRouter;
 import dev.braid.core.read.ReadServer;
 import dev.braid.core.task.LoopServices;
+import dev.braid.core.task.ScanPacer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -90,7 +91,8 @@ public final class TaskHost {
             environment.background(),
             environment.connectors(),
             environment.memory(),
-            environment.settings());
+            environment.settings(),
+            new ScanPacer());
     this.earlyLoads = new EarlyLoads(environment, services);
     this.reads =
         new ReadRouter(
@@ -106,7 +108,13 @@ public final class TaskHost {
         new PageRouter(environment.clock(), environment.random(), outbox, jobs::get, reads);
     this.topReads =
         new TopReader(environment.clock(), environment.random(), outbox, jobs::get, this::read);
-    this.ranker = new Ranker(environment.clock(), environment.random(), outbox, jobs::get);
+    this.ranker =
+        new Ranker(
+            environment.clock(),
+            environment.random(),
+            outbox,
+            jobs::get,
+            environment.memory().getPool(MemoryArea.STATE));
   }
 
   /** Stops the epochs that {@code assignment} does not list, then starts its new ones. */
@@ -119,6 +127,7 @@ public final class TaskHost {
     jobs.clear();
     assignment.jobs().forEach(job -> jobs.put(job.getTopology().id(), job));
     reads.handlePlacementChange();
+    ranker.handlePlacementChange();
     startedEpochs.keySet().removeIf(key -> !jobs.containsKey((int) (key >>> 32)));
     Long2IntOpenHashMap assignedEpochs = new Long2IntOpenHashMap();
     assignment
@@ -272,6 +281,7 @@ public final class TaskHost {
     reads.close();
     pages.close();
     topReads.close();
+    ranker.close();
   }
 
   private JobRunners getJobRunners(long key) {

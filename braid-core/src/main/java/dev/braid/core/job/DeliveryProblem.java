@@ -45,6 +45,8 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     SINK_STALLED,
     /** A task gets neither events nor a later {@code complete_through} from one of its senders. */
     RESULTS_STALLED,
+    /** An owner's candidates for a ranking that is being read do not advance. */
+    RANKING_STALLED,
     /** A source cannot get the Avro schema of its next record. */
     SCHEMA_UNAVAILABLE,
     /** All tasks run and advance, but the results are old. */
@@ -52,7 +54,10 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {
-      return this == SOURCE_STALLED || this == SINK_STALLED || this == RESULTS_STALLED;
+      return this == SOURCE_STALLED
+          || this == SINK_STALLED
+          || this == RESULTS_STALLED
+          || this == RANKING_STALLED;
     }
   }
 

@@ -1,17 +1,16 @@
 package dev.braid.core.rank;
 
 import dev.braid.base.memory.MemoryArea;
-import dev.braid.base.memory.PoolAccount;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.plan.RankingPlan;
 import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.read.PageResult;
 import dev.braid.core.read.PageServer;
 import dev.braid.core.read.ReadResult;
 import dev.braid.core.routing.Shard;
@@ -19,11 +18,14 @@ import dev.braid.core.task.TaskContext;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,16 +36,28 @@ public final class CandidateServer {
   private static final int MAX_QUERY_COUNT = 256;
 
   /** A query that has not been repeated for this long is abandoned. */
-  private static final long QUERY_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long QUERY_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** After each page, a scan pauses for this multiple of the time that the page took. */
-  private static final int SCAN_PAUSE_FACTOR = 3;
+  /** A step answers no further query once its replies have this size. */
+  private static final int MAX_REPLY_BYTES_PER_STEP = 256 << 10;
 
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** Without readers, the scan after an overflow waits this long, so an overload causes few. */
+  private static final long UNREAD_OVERFLOW_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long MIN_STALL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  static final long LOAD_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** The owner's rows, each merged with its slots. */
   public interface Rows extends PageServer.Rows {
+    /** See {@link dev.braid.state.LazyTable#readFilteredPage}. */
+    PageRead readFilteredPage(long fromHash, int maxRowCount, IntPredicate upperHashFilter);
+
+    /** Completes a row of a page during the step in which that was polled. */
+    ReadResult completeRow(RowPage.Row row);
+
     /** Returns the row even if it is withheld, or null while it is being loaded. */
     @Nullable ReadResult loadRow(byte[] key);
 
@@ -55,13 +69,16 @@ public final class CandidateServer {
   private record PendingQuery(
       Endpoint origin, RankQuery query, long firstRound, long expiryNanos) {}
 
+  /** {@code requestNanos} is when the scan became necessary. */
+  private record RunningScan(RowScan scan, long requestNanos, long completeThroughMillis) {}
+
   private final TaskContext context;
 
   private final Rows rows;
   private final MessageHeader replyHeader;
   private final Map<RankingPlan, RankingIndex> indexes = new LinkedHashMap<>();
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
-  private @Nullable PoolAccount memory;
+  private @Nullable CandidateMemory memory;
 
   /** Null until the first scan starts, which sees all earlier changes. */
   private @Nullable ChangedKeys changedKeys;
@@ -71,10 +88,25 @@ public final class CandidateServer {
   private long roundCompleteThroughMillis;
   private long rankedThroughMillis;
 
-  /** The next page of the running scan, or null without one. */
-  private @Nullable PageRead scanPage;
+  private long roundStartNanos;
+
+  /** The scan of all rows, for the windows that lack candidates. */
+  private @Nullable RunningScan fullScan;
+
+  /** The scan of the rows that had changed at an overflow of {@link #changedKeys}. */
+  private @Nullable RunningScan overflowScan;
 
   private long nextScanNanos = Long.MIN_VALUE;
+
+  /** Since when a full scan, and a scan after an overflow, have been waiting to start. */
+  private long fullScanRequestNanos = Clock.NEVER;
+
+  private long overflowNanos = Clock.NEVER;
+
+  /** The current period of queries, which ends a minute after its last one. */
+  private long queriedSinceNanos;
+
+  private long queriedUntilNanos = Long.MIN_VALUE;
 
   public CandidateServer(TaskContext context, Rows rows) {
     this.context = context;
@@ -100,8 +132,8 @@ public final class CandidateServer {
   }
 
   public void handleChange(byte[] key, int offset, int length) {
-    if (changedKeys != null && !changedKeys.tryAddKey(key, offset, length)) {
-      discardCandidates();
+    if (changedKeys != null) {
+      changedKeys.addKey(key, offset, length);
     }
   }
 
@@ -109,11 +141,14 @@ public final class CandidateServer {
   public void discardCandidates() {
     indexes.replaceAll((ranking, index) -> createIndex(ranking));
     changedKeys = null;
-    scanPage = null;
+    fullScan = null;
+    overflowScan = null;
+    fullScanRequestNanos = Clock.NEVER;
+    overflowNanos = Clock.NEVER;
     completedRoundCount = startedRoundCount;
     queries.clear();
     nextScanNanos = context.getNanos() + MIN_SCAN_INTERVAL_NANOS;
-    updateMemory();
+    updateMemory(context.getNanos());
   }
 
   public void handleQuery(Message message) {
@@ -127,13 +162,16 @@ public final class CandidateServer {
     PendingQuery known = queries.get(query.queryId());
     if (indexes.containsKey(query.ranking())
         && (known != null || queries.size() < MAX_QUERY_COUNT)) {
+      long nowNanos = context.getNanos();
+      queriedSinceNanos = nowNanos < queriedUntilNanos ? queriedSinceNanos : nowNanos;
+      queriedUntilNanos = nowNanos + RankingIndex.QUERY_RETENTION_NANOS;
       queries.put(
           query.queryId(),
           new PendingQuery(
               message.origin(),
               query,
               known != null ? known.firstRound() : startedRoundCount + 1,
-              context.getNanos() + QUERY_EXPIRY_NANOS));
+              nowNanos + QUERY_EXPIRY_NANOS));
     }
   }
 
@@ -148,19 +186,49 @@ public final class CandidateServer {
    */
   public long step(long nowNanos, boolean mayAnswer, long completeThroughMillis) {
     queries.values().removeIf(pending -> nowNanos >= pending.expiryNanos());
-    long deadline = stepScan(nowNanos);
+    // While keys are withheld, no work may claim a later time.
+    long claimedMillis = mayAnswer ? completeThroughMillis : rankedThroughMillis;
+    long deadline = stepFullScan(nowNanos, claimedMillis);
     if (changedKeys != null) {
-      deadline =
-          Math.min(deadline, stepRound(changedKeys, nowNanos, mayAnswer, completeThroughMillis));
+      deadline = Math.min(deadline, stepOverflowScan(changedKeys, nowNanos, claimedMillis));
+      deadline = Math.min(deadline, stepRound(changedKeys, nowNanos, mayAnswer, claimedMillis));
     }
-    if (mayAnswer) {
-      queries.values().removeIf(this::tryAnswerQuery);
+    if (mayAnswer && !tryAnswerQueries()) {
+      deadline = nowNanos;
     }
-    return scanPage == null && needsScan() ? Math.min(deadline, nextScanNanos) : deadline;
+    updateMemory(nowNanos);
+    return fullScan == null && needsScan() ? Math.min(deadline, nextScanNanos) : deadline;
+  }
+
+  /** Returns a problem if a scan or a round has kept queries from current answers for long. */
+  public Optional<DeliveryProblem> findStall() {
+    long nowNanos = context.getNanos();
+    long fullScanNanos = fullScan == null ? fullScanRequestNanos : fullScan.requestNanos();
+    long changeNanos =
+        Math.min(
+            overflowScan == null ? overflowNanos : overflowScan.requestNanos(),
+            completedRoundCount == startedRoundCount ? Clock.NEVER : roundStartNanos);
+    long sinceNanos = Math.max(queriedSinceNanos, Math.min(fullScanNanos, changeNanos));
+    if (nowNanos >= queriedUntilNanos || sinceNanos > nowNanos - MIN_STALL_NANOS) {
+      return Optional.empty();
+    }
+    return DeliveryProblem.createIfLasting(
+        DeliveryProblem.Cause.RANKING_STALLED,
+        nowNanos - sinceNanos,
+        "The rankings of view %s wait for %s"
+            .formatted(
+                getView().name(),
+                fullScanNanos < changeNanos
+                    ? "a scan of all the task's rows"
+                    : "the loads of changed rows"));
   }
 
   private RankingIndex createIndex(RankingPlan ranking) {
-    return new RankingIndex(getView(), ranking, context.getServices().clock());
+    return new RankingIndex(
+        getView(),
+        ranking,
+        context.getTopology().parallelism().aggregateCount(),
+        context.getServices().clock());
   }
 
   /** An update can append output columns. */
@@ -172,61 +240,77 @@ public final class CandidateServer {
     return indexes.values().stream().anyMatch(RankingIndex::needsScan);
   }
 
-  private long stepScan(long nowNanos) {
-    if (scanPage == null && nowNanos >= nextScanNanos && needsScan()) {
-      indexes.values().forEach(RankingIndex::startScan);
-      changedKeys = Objects.requireNonNullElseGet(changedKeys, ChangedKeys::new);
-      scanPage = rows.readPage(RowPage.START, RowPage.END, PageServer.MAX_ROW_COUNT);
-    }
-    if (scanPage != null && nowNanos >= nextScanNanos) {
-      long startNanos = context.getNanos();
-      RowPage page = scanPage.pollPage();
-      if (page == null) {
-        return nowNanos + LOAD_POLL_INTERVAL_NANOS;
+  private long stepFullScan(long nowNanos, long claimedMillis) {
+    if (needsScan()) {
+      fullScanRequestNanos = Math.min(fullScanRequestNanos, nowNanos);
+      if (fullScan == null && nowNanos >= nextScanNanos) {
+        indexes.values().forEach(RankingIndex::startScan);
+        changedKeys = Objects.requireNonNullElseGet(changedKeys, ChangedKeys::new);
+        fullScan = startScan(null, fullScanRequestNanos, claimedMillis);
+        fullScanRequestNanos = Clock.NEVER;
       }
-      offerPage(page);
-      long endNanos = context.getNanos();
-      nextScanNanos =
-          endNanos
-              + (scanPage == null
-                  ? MIN_SCAN_INTERVAL_NANOS
-                  : SCAN_PAUSE_FACTOR * (endNanos - startNanos));
     }
-    return scanPage == null ? Clock.NEVER : nextScanNanos;
-  }
-
-  private void offerPage(RowPage page) {
-    PageResult result = rows.completePage(page, 0);
-    for (int index = 0; index < result.keys().size(); index++) {
-      offerRow(result.keys().get(index), result.rows().get(index));
+    if (fullScan == null) {
+      return Clock.NEVER;
     }
-    if (page.endHash() == RowPage.END) {
-      scanPage = null;
+    long deadline = fullScan.scan().step(nowNanos, this::offerRow);
+    if (fullScan.scan().isFinished()) {
       indexes.values().forEach(RankingIndex::finishScan);
-    } else {
-      scanPage = rows.readPage(page.endHash(), RowPage.END, PageServer.MAX_ROW_COUNT);
+      rankedThroughMillis = Math.max(rankedThroughMillis, fullScan.completeThroughMillis());
+      fullScan = null;
+      nextScanNanos = context.getNanos() + MIN_SCAN_INTERVAL_NANOS;
     }
-    updateMemory();
+    return deadline;
   }
 
-  private long stepRound(
-      ChangedKeys keys, long nowNanos, boolean mayAnswer, long completeThroughMillis) {
+  /** An overflow keeps all candidates and the running scans, and adds one of the changed rows. */
+  private long stepOverflowScan(ChangedKeys keys, long nowNanos, long claimedMillis) {
+    if (keys.hasOverflow()) {
+      overflowNanos = Math.min(overflowNanos, nowNanos);
+    }
+    if (overflowScan == null) {
+      if (!keys.hasOverflow()) {
+        return Clock.NEVER;
+      }
+      if (nowNanos >= queriedUntilNanos && nowNanos < overflowNanos + UNREAD_OVERFLOW_DELAY_NANOS) {
+        return overflowNanos + UNREAD_OVERFLOW_DELAY_NANOS;
+      }
+      overflowScan = startScan(keys.takeOverflow(), overflowNanos, claimedMillis);
+      overflowNanos = Clock.NEVER;
+    }
+    long deadline = overflowScan.scan().step(nowNanos, this::offerRow);
+    if (overflowScan.scan().isFinished()) {
+      rankedThroughMillis = Math.max(rankedThroughMillis, overflowScan.completeThroughMillis());
+      overflowScan = null;
+      return nowNanos;
+    }
+    return deadline;
+  }
+
+  private RunningScan startScan(
+      @Nullable HashBitmap hashes, long requestNanos, long claimedMillis) {
+    return new RunningScan(
+        new RowScan(context.getServices(), rows, hashes), requestNanos, claimedMillis);
+  }
+
+  private long stepRound(ChangedKeys keys, long nowNanos, boolean mayAnswer, long claimedMillis) {
     if (completedRoundCount == startedRoundCount) {
       if (!keys.isRoundDue() && !(mayAnswer && hasQueryAwaitingRound())) {
         return Clock.NEVER;
       }
       startedRoundCount++;
-      roundCompleteThroughMillis = mayAnswer ? completeThroughMillis : rankedThroughMillis;
+      roundStartNanos = nowNanos;
+      roundCompleteThroughMillis = claimedMillis;
       keys.startRound();
     }
-    boolean isComplete = keys.continueRound(this::tryOfferKey);
-    updateMemory();
-    if (!isComplete) {
+    if (!keys.continueRound(this::tryOfferKey)) {
       return nowNanos + LOAD_POLL_INTERVAL_NANOS;
     }
     completedRoundCount = startedRoundCount;
-    rankedThroughMillis = roundCompleteThroughMillis;
-    return mayAnswer && hasQueryAwaitingRound() ? nowNanos : Clock.NEVER;
+    if (!keys.hasOverflow() && overflowScan == null) {
+      rankedThroughMillis = Math.max(rankedThroughMillis, roundCompleteThroughMillis);
+    }
+    return keys.isRoundDue() || (mayAnswer && hasQueryAwaitingRound()) ? nowNanos : Clock.NEVER;
   }
 
   private boolean hasQueryAwaitingRound() {
@@ -236,10 +320,8 @@ public final class CandidateServer {
 
   private boolean tryOfferKey(byte[] key) {
     ReadResult row = rows.loadRow(key);
-    if (row != null && row.status() == ReadResult.Status.OK) {
+    if (row != null) {
       offerRow(key, row);
-    } else if (row != null && row.status() == ReadResult.Status.ERASED) {
-      indexes.values().forEach(index -> index.removeKey(key));
     }
     return row != null;
   }
@@ -248,17 +330,28 @@ public final class CandidateServer {
     for (RankingIndex index : indexes.values()) {
       index.offerRow(key, row);
     }
+    getMemory().handleOffer();
   }
 
-  private boolean tryAnswerQuery(PendingQuery pending) {
-    KeyRanking reply =
-        pending.firstRound() <= completedRoundCount ? findRanking(pending.query()) : null;
-    if (reply != null) {
-      pending
-          .query()
-          .sendReply(context.getServices().outbox(), pending.origin(), replyHeader, reply);
+  /** Returns false if it has stopped at the limit on a step's replies. */
+  private boolean tryAnswerQueries() {
+    long replyBytes = 0;
+    for (Iterator<PendingQuery> iterator = queries.values().iterator(); iterator.hasNext(); ) {
+      if (replyBytes >= MAX_REPLY_BYTES_PER_STEP) {
+        return false;
+      }
+      PendingQuery pending = iterator.next();
+      KeyRanking reply =
+          pending.firstRound() <= completedRoundCount ? findRanking(pending.query()) : null;
+      if (reply != null) {
+        pending
+            .query()
+            .sendReply(context.getServices().outbox(), pending.origin(), replyHeader, reply);
+        replyBytes += reply.estimateReplyBytes();
+        iterator.remove();
+      }
     }
-    return reply != null;
+    return true;
   }
 
   private @Nullable KeyRanking findRanking(RankQuery query) {
@@ -277,15 +370,23 @@ public final class CandidateServer {
             rows.limitCompleteThrough(query.windowStartMillis(), rankedThroughMillis));
   }
 
-  private void updateMemory() {
-    long usedBytes =
-        indexes.values().stream().mapToLong(RankingIndex::computeMemoryBytes).sum()
-            + (changedKeys == null ? 0 : changedKeys.getMemoryBytes());
-    if (memory == null && usedBytes > 0) {
-      memory = context.openMemoryAccount(MemoryArea.STATE);
+  /** A task without rankings opens no account, which would lower the shares of the others. */
+  private CandidateMemory getMemory() {
+    if (memory == null) {
+      memory = new CandidateMemory(context.openMemoryAccount(MemoryArea.STATE), indexes.values());
+    }
+    return memory;
+  }
+
+  private void updateMemory(long nowNanos) {
+    if (changedKeys != null) {
+      changedKeys.setLimitBytes(getMemory().computeChangedKeysLimitBytes());
     }
     if (memory != null) {
-      memory.setUsedBytes(usedBytes);
+      memory.updateAccount(
+          nowNanos,
+          (changedKeys == null ? 0 : changedKeys.getMemoryBytes())
+              + (overflowScan == null ? 0 : overflowScan.scan().getMemoryBytes()));
     }
   }
 }

@@ -18,17 +18,24 @@ public final class CandidateSet {
   /** The nodes of both collections, the key's wrappers and the score. */
   private static final int ENTRY_OVERHEAD_BYTES = 240;
 
-  private final int capacity;
+  private final long maxKeyBytes;
   private final NavigableSet<RankedKey> members = new TreeSet<>();
   private final Map<ByteBuffer, RankedKey> membersByKey = new HashMap<>();
 
   /** Null while the set has every offered key. */
   private @Nullable RankedKey bound;
 
-  private long memoryBytes;
+  private int capacity;
+  private long keyBytes;
 
   public CandidateSet(int capacity) {
+    this(capacity, Long.MAX_VALUE);
+  }
+
+  /** The set has fewer members than {@code capacity} if their keys exceed {@code maxKeyBytes}. */
+  CandidateSet(int capacity, long maxKeyBytes) {
     this.capacity = capacity;
+    this.maxKeyBytes = maxKeyBytes;
   }
 
   /** Replaces the earlier score of the key. */
@@ -46,11 +53,13 @@ public final class CandidateSet {
     }
     members.add(entry);
     membersByKey.put(key, entry);
-    memoryBytes += ENTRY_OVERHEAD_BYTES + entry.key().length;
-    if (members.size() > capacity) {
-      bound = members.last();
-      removeMember(bound);
-    }
+    keyBytes += entry.key().length;
+    removeExcessMembers();
+  }
+
+  void setCapacity(int newCapacity) {
+    capacity = newCapacity;
+    removeExcessMembers();
   }
 
   /** Withdraws all offers of {@code key}. */
@@ -76,13 +85,25 @@ public final class CandidateSet {
     return bound != null || members.size() > keyCount;
   }
 
+  /** Returns whether the members' keys alone are too large for a reply. */
+  boolean isOversized() {
+    return keyBytes > TopResult.MAX_KEY_BYTES;
+  }
+
   long getMemoryBytes() {
-    return memoryBytes;
+    return (long) ENTRY_OVERHEAD_BYTES * members.size() + keyBytes;
+  }
+
+  private void removeExcessMembers() {
+    while (members.size() > capacity || keyBytes > maxKeyBytes) {
+      bound = members.last();
+      removeMember(bound);
+    }
   }
 
   private void removeMember(RankedKey member) {
     members.remove(member);
     membersByKey.remove(ByteBuffer.wrap(member.key()));
-    memoryBytes -= ENTRY_OVERHEAD_BYTES + member.key().length;
+    keyBytes -= member.key().length;
   }
 }

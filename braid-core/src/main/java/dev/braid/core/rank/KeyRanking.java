@@ -19,6 +19,11 @@ record KeyRanking(
     TopResult.Status status, List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
   private static final List<TopResult.Status> STATUSES = List.of(TopResult.Status.values());
 
+  /** The record with its list, and a ranked key with its score and two array headers. */
+  private static final int RANKING_OVERHEAD_BYTES = 112;
+
+  private static final int KEY_OVERHEAD_BYTES = 104;
+
   static final KeyRanking EXPIRED = new KeyRanking(TopResult.Status.EXPIRED, List.of(), false, 0);
 
   static KeyRanking ofKeys(List<RankedKey> keys, boolean hasMoreKeys, long rankedThroughMillis) {
@@ -38,6 +43,21 @@ record KeyRanking(
     }
     return new KeyRanking(
         STATUSES.get(statusIndex), keys, reader.readBoolean(), reader.readVarLong());
+  }
+
+  KeyRanking limitKeys(int keyCount) {
+    return keys.size() <= keyCount
+        ? this
+        : new KeyRanking(status, keys.subList(0, keyCount), true, rankedThroughMillis);
+  }
+
+  long estimateMemoryBytes() {
+    return RANKING_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * keys.size() + estimateReplyBytes();
+  }
+
+  /** Returns about the encoded size. */
+  long estimateReplyBytes() {
+    return keys.stream().mapToLong(entry -> entry.key().length + Long.BYTES).sum();
   }
 
   void writeTo(ByteWriter writer) {

@@ -4,6 +4,7 @@ import dev.braid.core.record.RankedKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,17 @@ final class RankingMerger {
   private final int limit;
   private final @Nullable KeyRanking[] reports;
   private final int[] keyCounts;
+  private long reportBytes;
 
   RankingMerger(int limit, int ownerCount) {
     this.limit = limit;
     reports = new KeyRanking[ownerCount];
     keyCounts = new int[ownerCount];
-    Arrays.fill(keyCounts, Math.min(limit, 2 * limit / ownerCount + 4));
+    Arrays.fill(keyCounts, computeInitialKeyCount(limit, ownerCount));
+  }
+
+  static int computeInitialKeyCount(int limit, int ownerCount) {
+    return Math.min(limit, 2 * limit / ownerCount + 4);
   }
 
   int getOwnerCount() {
@@ -33,20 +39,36 @@ final class RankingMerger {
   }
 
   void recordReport(int ownerIndex, KeyRanking report) {
+    KeyRanking previous = reports[ownerIndex];
+    reportBytes +=
+        report.estimateMemoryBytes() - (previous == null ? 0 : previous.estimateMemoryBytes());
     reports[ownerIndex] = report;
+  }
+
+  long getReportBytes() {
+    return reportBytes;
+  }
+
+  @Nullable KeyRanking mergeReports() {
+    return mergeReports(ownerIndex -> false);
   }
 
   /**
    * Returns null unless the reports determine the first keys. They do not while an owner has no
    * report, or while an unreported key could follow an owner's last one within the limit.
+   *
+   * @param mayOmitOwner if it matches an owner without a report, the result lacks that owner's
+   *     keys, and its time is unknown
    */
-  @Nullable KeyRanking mergeReports() {
+  @Nullable KeyRanking mergeReports(IntPredicate mayOmitOwner) {
     CandidateSet candidates = new CandidateSet(limit);
     long rankedThroughMillis = Long.MAX_VALUE;
     boolean isComplete = true;
-    for (KeyRanking report : reports) {
+    for (int ownerIndex = 0; ownerIndex < reports.length; ownerIndex++) {
+      KeyRanking report = reports[ownerIndex];
       if (report == null) {
-        isComplete = false;
+        isComplete &= mayOmitOwner.test(ownerIndex);
+        rankedThroughMillis = 0;
       } else if (report.status() != TopResult.Status.OK) {
         return report;
       } else {
@@ -60,7 +82,7 @@ final class RankingMerger {
     List<RankedKey> bestKeys = candidates.listBestKeys(limit);
     RankedKey lastKey = bestKeys.size() == limit ? bestKeys.get(limit - 1) : null;
     for (int ownerIndex = 0; ownerIndex < reports.length; ownerIndex++) {
-      isComplete &= checkReport(ownerIndex, lastKey);
+      isComplete &= reports[ownerIndex] == null || checkReport(ownerIndex, lastKey);
     }
     return isComplete ? KeyRanking.ofKeys(bestKeys, false, rankedThroughMillis) : null;
   }

@@ -1,5 +1,6 @@
 package dev.braid.core.rank;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -10,8 +11,13 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.record.RankedKey;
+import dev.braid.core.record.WindowKey;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.routing.Shard;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,19 +28,29 @@ import org.jspecify.annotations.Nullable;
  * Polls all owners for one window of one ranking, at a rate that does not depend on the reads. An
  * owner that does not answer counts with its last report, so its keys stay and the time stands
  * still.
+ *
+ * <p>The poll of a default window follows that of the previous one. It omits an owner that answers
+ * neither, unless that owner has one of the previously listed keys in the new window.
  */
 final class RankingPoll {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Limits a poll to 10,000 queries a second. */
-  private static final long INTERVAL_NANOS_PER_OWNER = TimeUnit.MICROSECONDS.toNanos(100);
+  /** An owner is silent once a query to it has been unanswered for this long. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A round is sent in parts, so that its replies do not arrive in one burst. */
-  private static final int MAX_QUERIES_PER_STEP = 256;
+  /** A reader repeats its query more often than this while it waits. */
+  private static final long READ_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_WAITING_READ_COUNT = 1024;
 
-  private record WaitingRead(Endpoint origin, MessageHeader replyHeader, RankQuery query) {}
+  /** Estimates for the poll's own objects, its arrays' elements, and a read with its query. */
+  private static final int POLL_OVERHEAD_BYTES = 1024;
+
+  private static final int OWNER_OVERHEAD_BYTES = 20;
+  private static final int WAITING_READ_BYTES = 512;
+
+  private record WaitingRead(
+      Endpoint origin, MessageHeader replyHeader, RankQuery query, long expiryNanos) {}
 
   private final Outbox outbox;
   private final RankQuery subject;
@@ -49,10 +65,23 @@ final class RankingPoll {
 
   private final Map<Long, WaitingRead> waitingReads = new LinkedHashMap<>();
 
+  /** For each owner, the time of its first unanswered query. Polls of default windows share it. */
+  private long[] unansweredSinceNanos;
+
+  /** Until there is a result: the keys that an earlier default window listed. */
+  private @Nullable KeyRanking inheritedResult;
+
+  private final BitSet omittableOwners = new BitSet(0);
+
   private @Nullable KeyRanking result;
+
+  /** The size of {@link #result}, or else of {@link #inheritedResult}. */
+  private long resultBytes;
+
   private boolean hasUnmergedReports;
   private int nextOwnerIndex;
-  private long nextSendNanos;
+  private long nextRoundNanos;
+  private long lastRoundEndNanos;
   private long lastReadNanos;
 
   /** {@code subject} has the poll's id, its ranking and its window. */
@@ -63,7 +92,10 @@ final class RankingPoll {
     jobId = job.id();
     parallelism = job.parallelism();
     merger = new RankingMerger(subject.ranking().limit(), job.parallelism().aggregateCount());
-    nextSendNanos = nowNanos;
+    nextRoundNanos = nowNanos;
+    lastRoundEndNanos = nowNanos - Ranker.IDLE_TIMEOUT_NANOS;
+    unansweredSinceNanos = new long[merger.getOwnerCount()];
+    Arrays.fill(unansweredSinceNanos, Clock.NEVER);
     for (int ownerIndex = 0; ownerIndex < merger.getOwnerCount(); ownerIndex++) {
       if (parallelism.awaitsSplit(new TaskId(TaskKind.AGGREGATE, view, ownerIndex))) {
         merger.recordReport(ownerIndex, KeyRanking.ofKeys(List.of(), false, Long.MAX_VALUE));
@@ -79,15 +111,29 @@ final class RankingPoll {
    */
   RankingPoll createSuccessor(JobTopology job, long pollId, long nowNanos) {
     RankingPoll successor =
-        new RankingPoll(
-            outbox,
-            job,
-            new RankQuery(pollId, subject.ranking(), subject.windowStartMillis(), 0),
-            nowNanos);
+        new RankingPoll(outbox, job, subject.withIdAndKeyCount(pollId, 0), nowNanos);
     successor.result = result;
+    successor.resultBytes = result == null ? 0 : resultBytes;
     successor.lastReadNanos = lastReadNanos;
     successor.waitingReads.putAll(waitingReads);
     return successor;
+  }
+
+  /** {@code previous} polls another default window of the same ranking. */
+  void inheritFrom(RankingPoll previous, JobTopology job) {
+    KeyRanking listed = previous.result != null ? previous.result : previous.inheritedResult;
+    if (listed == null || listed.status() != TopResult.Status.OK || !previous.matchesOwners(job)) {
+      return;
+    }
+    inheritedResult = listed;
+    resultBytes = previous.resultBytes;
+    unansweredSinceNanos = previous.unansweredSinceNanos;
+    omittableOwners.set(0, merger.getOwnerCount());
+    KeyRouter router = new KeyRouter(job);
+    for (RankedKey entry : listed.keys()) {
+      byte[] key = WindowKey.copyWithStart(entry.key(), subject.windowStartMillis());
+      omittableOwners.clear(router.getOwner(view, key).index());
+    }
   }
 
   boolean matchesOwners(JobTopology job) {
@@ -106,6 +152,44 @@ final class RankingPoll {
     return lastReadNanos;
   }
 
+  /** Returns when the poll has queries to send. */
+  long getDueNanos() {
+    return nextOwnerIndex == 0 ? nextRoundNanos : Long.MIN_VALUE;
+  }
+
+  /**
+   * Among due polls, the lowest value sends first. A poll thus waits for about as much longer than
+   * another as its last read is older, and a new one counts as having waited for long.
+   */
+  long computeSendPriority() {
+    return lastRoundEndNanos - lastReadNanos;
+  }
+
+  long getMemoryBytes() {
+    return POLL_OVERHEAD_BYTES
+        + (long) OWNER_OVERHEAD_BYTES * merger.getOwnerCount()
+        + merger.getReportBytes()
+        + resultBytes
+        + (long) WAITING_READ_BYTES * waitingReads.size();
+  }
+
+  boolean hasAnswerableRead() {
+    return result != null && !waitingReads.isEmpty();
+  }
+
+  /** Answers the oldest waiting read unless it has expired, and returns the reply's size. */
+  long answerRead(long nowNanos) {
+    Iterator<WaitingRead> reads = waitingReads.values().iterator();
+    WaitingRead read = reads.next();
+    reads.remove();
+    if (result == null || nowNanos >= read.expiryNanos()) {
+      return 0;
+    }
+    KeyRanking reply = result.limitKeys(read.query().keyCount());
+    read.query().sendReply(outbox, read.origin(), read.replyHeader(), reply);
+    return reply.estimateReplyBytes();
+  }
+
   boolean matchesJob(JobTopology job) {
     return job.plan().findViewIndex(subject.ranking().view()) == view
         && job.plan().rankings().contains(subject.ranking());
@@ -118,8 +202,9 @@ final class RankingPoll {
     if (waitingReads.size() == MAX_WAITING_READ_COUNT) {
       waitingReads.remove(waitingReads.keySet().iterator().next());
     }
-    waitingReads.put(query.queryId(), new WaitingRead(message.origin(), replyHeader, query));
-    answerReads();
+    waitingReads.put(
+        query.queryId(),
+        new WaitingRead(message.origin(), replyHeader, query, nowNanos + READ_EXPIRY_NANOS));
   }
 
   void handleReport(int ownerIndex, KeyRanking report, long nowNanos) {
@@ -127,48 +212,43 @@ final class RankingPoll {
       return;
     }
     merger.recordReport(ownerIndex, report);
+    unansweredSinceNanos[ownerIndex] = Clock.NEVER;
     hasUnmergedReports = true;
     answeredOwners.set(ownerIndex);
     if (answeredOwners.nextClearBit(0) == merger.getOwnerCount()) {
       answeredOwners.clear();
       answeredOwners.or(waitingChildren);
-      if (!tryMergeReports() && result == null) {
+      if (!tryMergeReports(nowNanos) && result == null) {
         // The next round asks for more keys, and readers are waiting for it.
-        nextSendNanos = Math.min(nextSendNanos, nowNanos);
+        nextRoundNanos = Math.min(nextRoundNanos, nowNanos);
       }
     }
   }
 
-  /** Sends the queries that are due, and returns the time of the next call. */
-  long step(JobPlacement job, long nowNanos) {
-    if (nowNanos < nextSendNanos) {
-      return nextSendNanos;
-    }
-    if (nextOwnerIndex == 0 && hasUnmergedReports) {
-      tryMergeReports();
+  /** Sends up to {@code maxQueryCount} queries of the due round, and returns their number. */
+  int sendQueries(JobPlacement job, long nowNanos, int maxQueryCount) {
+    if (nextOwnerIndex == 0) {
+      nextRoundNanos = nowNanos + MIN_INTERVAL_NANOS;
+      if (hasUnmergedReports) {
+        tryMergeReports(nowNanos);
+      }
     }
     int ownerCount = merger.getOwnerCount();
-    int queryCount = Math.min(MAX_QUERIES_PER_STEP, ownerCount - nextOwnerIndex);
+    int queryCount = Math.min(maxQueryCount, ownerCount - nextOwnerIndex);
     for (int index = 0; index < queryCount; index++) {
-      sendQuery(job, nextOwnerIndex + index);
+      sendQuery(job, nextOwnerIndex + index, nowNanos);
     }
     nextOwnerIndex = (nextOwnerIndex + queryCount) % ownerCount;
-    long idleNanos =
-        nextOwnerIndex == 0 ? MIN_INTERVAL_NANOS - ownerCount * INTERVAL_NANOS_PER_OWNER : 0;
-    nextSendNanos = nowNanos + queryCount * INTERVAL_NANOS_PER_OWNER + Math.max(0, idleNanos);
-    return nextSendNanos;
+    lastRoundEndNanos = nextOwnerIndex == 0 ? nowNanos : lastRoundEndNanos;
+    return queryCount;
   }
 
-  private void sendQuery(JobPlacement job, int ownerIndex) {
+  private void sendQuery(JobPlacement job, int ownerIndex, long nowNanos) {
+    unansweredSinceNanos[ownerIndex] = Math.min(unansweredSinceNanos[ownerIndex], nowNanos);
     TaskId owner = new TaskId(TaskKind.AGGREGATE, view, ownerIndex);
     Endpoint endpoint = job.getEndpoint(owner);
     if (endpoint != null && !waitingChildren.get(ownerIndex)) {
-      RankQuery query =
-          new RankQuery(
-              getId(),
-              subject.ranking(),
-              subject.windowStartMillis(),
-              merger.getKeyCount(ownerIndex));
+      RankQuery query = subject.withIdAndKeyCount(getId(), merger.getKeyCount(ownerIndex));
       MessageHeader header =
           new MessageHeader(
               MessageType.CANDIDATE_QUERY,
@@ -180,22 +260,18 @@ final class RankingPoll {
   }
 
   /** Keeps the previous result if the reports do not determine a new one. */
-  private boolean tryMergeReports() {
+  private boolean tryMergeReports(long nowNanos) {
     hasUnmergedReports = false;
-    KeyRanking merged = merger.mergeReports();
+    KeyRanking merged =
+        merger.mergeReports(
+            ownerIndex ->
+                omittableOwners.get(ownerIndex)
+                    && unansweredSinceNanos[ownerIndex] <= nowNanos - SILENCE_TIMEOUT_NANOS);
     if (merged != null) {
       result = merged;
-      answerReads();
+      resultBytes = merged.estimateMemoryBytes();
+      inheritedResult = null;
     }
     return merged != null;
-  }
-
-  private void answerReads() {
-    if (result != null) {
-      for (WaitingRead read : waitingReads.values()) {
-        read.query().sendReply(outbox, read.origin(), read.replyHeader(), result);
-      }
-      waitingReads.clear();
-    }
   }
 }

@@ -153,7 +153,11 @@ public final class TopReader {
           new MessageHeader(MessageType.TOP_QUERY, request.job().id(), hostTask),
           hostTask,
           new RankQuery(
-              readId, request.ranking(), request.windowStartMillis(), request.rowCount()));
+              readId,
+              request.ranking(),
+              request.windowStartMillis(),
+              request.isDefaultWindow(),
+              request.rowCount()));
     }
   }
 

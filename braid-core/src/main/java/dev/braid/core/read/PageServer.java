@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,11 @@ public final class PageServer {
 
   /** A page of one prefix is usually small, and has many more readers than an export. */
   private static final int MAX_PENDING_SELECTION_COUNT = 64;
+
+  /** The pages that are loading take about this part of the store's share of memory. */
+  private static final int LOADING_SHARE_DIVISOR = 4;
+
+  private static final int MIN_LOADING_COUNT = 2;
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -57,15 +63,18 @@ public final class PageServer {
   private final MessageHeader replyHeader;
   private final Supplier<ViewPlan> view;
   private final Rows rows;
+  private final LongSupplier rowCapacity;
   private final Shard ownShard;
   private final int originalOwnerCount;
   private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
 
+  /** {@code rowCapacity} returns {@link dev.braid.state.TaskStore#estimateRowCapacity}. */
   public PageServer(
       Outbox outbox,
       MessageHeader replyHeader,
       Supplier<ViewPlan> view,
       Rows rows,
+      LongSupplier rowCapacity,
       Shard ownShard,
       int originalOwnerCount) {
     this.ownShard = ownShard;
@@ -74,6 +83,7 @@ public final class PageServer {
     this.outbox = outbox;
     this.replyHeader = replyHeader;
     this.rows = rows;
+    this.rowCapacity = rowCapacity;
   }
 
   public void handleQuery(Message message, long nowNanos) {
@@ -110,7 +120,14 @@ public final class PageServer {
    */
   public long step(long nowNanos, long completeThroughMillis) {
     queries.values().removeIf(query -> nowNanos >= query.expiryNanos());
+    // A page starts to load at its first poll.
+    long remainingPollCount =
+        Math.max(
+            MIN_LOADING_COUNT, rowCapacity.getAsLong() / LOADING_SHARE_DIVISOR / MAX_ROW_COUNT);
     for (Map.Entry<Long, PendingQuery> query : queries.entrySet()) {
+      if (remainingPollCount-- == 0) {
+        break;
+      }
       RowPage page = query.getValue().read().pollPage();
       if (page != null) {
         outbox.addMessage(

@@ -15,4 +15,5 @@ public record LoopServices(
     BackgroundExecutor background,
     Connectors connectors,
     MemoryBudget memory,
-    TaskSettings settings) {}
+    TaskSettings settings,
+    ScanPacer scanPacer) {}

@@ -75,6 +75,7 @@ final class TopRead {
                         job,
                         ranking,
                         Objects.requireNonNullElse(windowStartMillis, TopRequest.NO_WINDOW),
+                        windowStartMillis != null && request.findParameter("window_start") == null,
                         rowCount,
                         TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
                         eviction))

@@ -10,6 +10,7 @@ import dev.braid.state.table.PagedRowTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -149,18 +150,27 @@ final class LazyRows implements LazyTable {
 
   @Override
   public PageRead readPage(long fromHash, long maxEndHash, int maxRowCount) {
-    return startPageRead(fromHash, maxEndHash, maxRowCount, PageLoader::pollSlices);
+    return startPageRead(
+        fromHash, maxEndHash, maxRowCount, upperHash -> true, PageLoader::pollSlices);
+  }
+
+  @Override
+  public PageRead readFilteredPage(long fromHash, int maxRowCount, IntPredicate upperHashFilter) {
+    return startPageRead(
+        fromHash, RowPage.END, maxRowCount, upperHashFilter, PageLoader::pollSlices);
   }
 
   @Override
   public PageRead sampleKeys(int maxRowCount) {
-    return startPageRead(RowPage.START, RowPage.END, maxRowCount, PageLoader::pollOldestRun);
+    return startPageRead(
+        RowPage.START, RowPage.END, maxRowCount, upperHash -> true, PageLoader::pollOldestRun);
   }
 
   private PageRead startPageRead(
       long fromHash,
       long maxEndHash,
       int maxRowCount,
+      IntPredicate upperHashFilter,
       Function<PageLoader, @Nullable List<PageLoader.Slice>> pollSlices) {
     PageLoader pageLoader =
         new PageLoader(context, runSet, segments, fromHash, maxEndHash, maxRowCount);
@@ -168,7 +178,8 @@ final class LazyRows implements LazyTable {
       List<PageLoader.Slice> slices = pollSlices.apply(pageLoader);
       return slices == null
           ? null
-          : new PageBuilder(context.specification, fromHash, maxEndHash, maxRowCount)
+          : new PageBuilder(
+                  context.specification, fromHash, maxEndHash, maxRowCount, upperHashFilter)
               .buildPage(slices, table, resident);
     };
   }

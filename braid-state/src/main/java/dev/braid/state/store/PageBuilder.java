@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class PageBuilder {
   private final KeyFilter keyFilter;
   private final long fromHash;
   private final int maxRowCount;
+  private final IntPredicate upperHashFilter;
 
   /** The entries of one key are in the order of their age. */
   private final List<Entry> entries = new ArrayList<>();
@@ -41,7 +43,13 @@ final class PageBuilder {
   /** Falls whenever an input is known only that far, or alone exceeds the page's limits. */
   private long endHash;
 
-  PageBuilder(StoreSpecification specification, long fromHash, long maxEndHash, int maxRowCount) {
+  PageBuilder(
+      StoreSpecification specification,
+      long fromHash,
+      long maxEndHash,
+      int maxRowCount,
+      IntPredicate upperHashFilter) {
+    this.upperHashFilter = upperHashFilter;
     this.endHash = maxEndHash;
     this.merger = specification.merger();
     this.keyFilter = specification.getKeyFilter();
@@ -63,7 +71,7 @@ final class PageBuilder {
     SizeLimit limit = new SizeLimit();
     while (cursor.advanceEntry()) {
       long hash = cursor.hashKey();
-      if (hash < fromHash || !cursor.hasKeyIn(keyFilter)) {
+      if (hash < fromHash || !matchesFilter(hash) || !cursor.hasKeyIn(keyFilter)) {
         continue;
       }
       if (!limit.admitHash(hash)) {
@@ -81,7 +89,7 @@ final class PageBuilder {
       keyBuffer.clear();
       resident.copyKey(row, keyBuffer);
       long hash = KeyHash.hashKey(keyBuffer.getArray(), 0, keyBuffer.size());
-      if (hash >= fromHash && RowPage.isBefore(hash, endHash)) {
+      if (hash >= fromHash && RowPage.isBefore(hash, endHash) && matchesFilter(hash)) {
         entries.add(new Entry(hash, createRow(keyBuffer.getArray(), 0, keyBuffer.size()), true));
       }
     }
@@ -96,6 +104,7 @@ final class PageBuilder {
     if (lastHash < Integer.MAX_VALUE) {
       endHash = Math.min(endHash, (lastHash + 1L) << Integer.SIZE);
     }
+    candidates.removeIf((long candidate) -> !matchesFilter(candidate));
     Arrays.sort(candidates.elements(), 0, candidates.size());
     SizeLimit limit = new SizeLimit();
     for (int index = 0;
@@ -147,6 +156,10 @@ final class PageBuilder {
       limit.countRow(row);
     }
     return new RowPage(rows, endHash);
+  }
+
+  private boolean matchesFilter(long hash) {
+    return upperHashFilter.test((int) (hash >> Integer.SIZE));
   }
 
   private RowPage.Row createRow(byte[] key, int offset, int length) {

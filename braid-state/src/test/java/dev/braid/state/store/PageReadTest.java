@@ -35,6 +35,17 @@ class PageReadTest {
   }
 
   @Test
+  void filteredPagesHaveTheMatchingRowsOfRunsAndOfMemory() {
+    worker.storeKeys(20_000);
+    worker.replaceMachine(new StoreSettings(1 << 20, 1 << 18, 4096, TestLoop.SECOND));
+    TestTask task = worker.restoreTask();
+    task.mergeKeys(19_000, 21_000);
+    TestScan scan = new TestScan(2_000, upperHash -> upperHash % 7 == 0);
+
+    worker.loop.runUntil("the scan ends", () -> scan.pollPage(task));
+  }
+
+  @Test
   void sampleOfKeysDoesNotWaitForTheDownload() {
     TestTask predecessor = worker.restoreTask();
     predecessor.repeatCheckpoints(1, 0, 60_000);

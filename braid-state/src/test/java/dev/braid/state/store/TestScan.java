@@ -9,16 +9,26 @@ import dev.braid.state.table.KeyHash;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Reads a task's pages in a loop, across its epochs, and compares each with the reference map. */
 final class TestScan {
   private final int maxRowCount;
+
+  /** Null for unfiltered pages. */
+  private final IntPredicate upperHashFilter;
+
   private long fromHash = RowPage.START;
   private TestTask readTask;
   private PageRead read;
 
   TestScan(int maxRowCount) {
+    this(maxRowCount, null);
+  }
+
+  TestScan(int maxRowCount, IntPredicate upperHashFilter) {
+    this.upperHashFilter = upperHashFilter;
     this.maxRowCount = maxRowCount;
   }
 
@@ -26,7 +36,10 @@ final class TestScan {
   boolean pollPage(TestTask task) {
     if (read == null || !task.equals(readTask)) {
       readTask = task;
-      read = task.store.getLazyTable().readPage(fromHash, maxRowCount);
+      read =
+          upperHashFilter == null
+              ? task.store.getLazyTable().readPage(fromHash, maxRowCount)
+              : task.store.getLazyTable().readFilteredPage(fromHash, maxRowCount, upperHashFilter);
     }
     RowPage page = read.pollPage();
     if (page == null) {
@@ -54,7 +67,9 @@ final class TestScan {
         (number, value) -> {
           byte[] key = TestTask.encodeKey(number);
           long hash = KeyHash.hashKey(key, 0, key.length);
-          if (hash >= fromHash && hash < page.endHash()) {
+          if (hash >= fromHash
+              && hash < page.endHash()
+              && (upperHashFilter == null || upperHashFilter.test((int) (hash >> Integer.SIZE)))) {
             selected.put(new String(key, UTF_8), Arrays.toString(value));
           }
         });

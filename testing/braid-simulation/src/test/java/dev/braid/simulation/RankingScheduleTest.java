@@ -76,6 +76,32 @@ class RankingScheduleTest {
     assertThat(waitUntilExact().get(0).getKey()).isEqualTo("s99");
   }
 
+  /** With this budget, the keys of one frame overflow an owner's set of changed keys. */
+  @Test
+  void salesRefundsAndErasuresBeyondTheChangedKeysAreRanked() {
+    job =
+        new SalesJob(
+            SELLERS.replace(" AS SELECT", " WITH (delete_when = 'cents = 0') AS SELECT") + RANKING,
+            options -> options.store = new StoreSettings(64 << 10, 2048, 128, 100 * MILLISECOND));
+    Random random = new Random(1);
+    String suffix = "x".repeat(6_000);
+    for (int burst = 0; burst < 4; burst++) {
+      for (int index = 0; index < 150; index++) {
+        job.appendSale(
+            burst + "-" + random.nextInt(100) + suffix, "item", 2 * random.nextInt(-999, 999) + 1);
+      }
+      List<String> erased = waitUntilExact().stream().limit(8).map(Map.Entry::getKey).toList();
+      for (String seller : erased) {
+        IntStream.range(0, 20)
+            .forEach(index -> job.appendSale(random.nextInt() + suffix, "item", 1));
+        job.appendSale(seller, "item", 0);
+      }
+      job.sales.removeIf(sale -> erased.contains(sale.seller()));
+      job.appendSale("s0", "item", 1);
+      waitUntilExact();
+    }
+  }
+
   @Test
   void hotKeyIsRankedByTheSumOfItsParts() {
     startJob(200);
@@ -335,6 +361,7 @@ class RankingScheduleTest {
             topology,
             topology.plan().rankings().get(0),
             windowStartMillis,
+            /* isDefaultWindow= */ false,
             rowCount,
             200 * MILLISECOND,
             eviction);
