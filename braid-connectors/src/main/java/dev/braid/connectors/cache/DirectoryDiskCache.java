@@ -188,6 +188,20 @@ public final class DirectoryDiskCache implements DiskCache {
     }
   }
 
+  @Override
+  public void retainEntries(String prefix, List<String> names) throws IOException {
+    String prefixHash = hashPrefix(prefix);
+    Set<String> retainedFileNames =
+        names.stream().map(name -> hashName(name) + ENTRY_SUFFIX).collect(Collectors.toSet());
+    for (String fileName : listFileNames()) {
+      if (fileName.startsWith(prefixHash)
+          && !retainedFileNames.contains(fileName)
+          && !pinnedFileNames.contains(fileName)) {
+        deleteEntry(fileName);
+      }
+    }
+  }
+
   private synchronized List<String> listFileNames() {
     return List.copyOf(entries.keySet());
   }

@@ -94,6 +94,15 @@ public final class TimeoutDiskCache implements DiskCache, AutoCloseable {
   }
 
   @Override
+  public void retainEntries(String prefix, List<String> names) throws IOException {
+    callDisk(
+        () -> {
+          disk.retainEntries(prefix, names);
+          return null;
+        });
+  }
+
+  @Override
   public void close() {
     threads.shutdownNow();
   }

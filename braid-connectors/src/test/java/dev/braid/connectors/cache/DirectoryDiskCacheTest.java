@@ -93,6 +93,22 @@ class DirectoryDiskCacheTest {
   }
 
   @Test
+  void unusedEntriesOfOneTaskAreDeleted() throws IOException {
+    DiskCache cache = new DirectoryDiskCache(directory, 4 * ENTRY_BYTES);
+    List<String> kept = List.of("jobs/j/a/used.run", "jobs/j/a/pinned.run", "jobs/j/b/other.run");
+    for (String name : kept) {
+      cache.write(name, new byte[] {7});
+    }
+    cache.write("jobs/j/a/unused.run", new byte[] {8});
+    cache.setPinned("jobs/j/a/pinned.run", true);
+
+    cache.retainEntries("jobs/j/a/", List.of("jobs/j/a/used.run"));
+
+    assertThat(kept).allSatisfy(name -> assertThat(cache.read(name, 0, 1)).containsExactly(7));
+    assertThat(directory.toFile().list()).hasSize(3);
+  }
+
+  @Test
   void readsRangesUntilTheEntryIsDeleted() throws IOException {
     DiskCache cache = new DirectoryDiskCache(directory, ENTRY_BYTES);
     cache.write("task/a", new byte[] {1, 2, 3, 4});

@@ -64,6 +64,12 @@ public record AggregateSwitch(
         view, generation, previousColumnCount, columnCount, List.copyOf(newOffsets), wallMillis);
   }
 
+  AggregateSwitch withPendingOffset(int sourceIndex, long nowMillis) {
+    List<Long> newOffsets = withOffset(sourceIndex, PartitionRules.PENDING_OFFSET).offsets;
+    return new AggregateSwitch(
+        view, generation, previousColumnCount, columnCount, newOffsets, nowMillis);
+  }
+
   AggregateSwitch withView(int newView) {
     return new AggregateSwitch(
         newView, generation, previousColumnCount, columnCount, offsets, wallMillis);

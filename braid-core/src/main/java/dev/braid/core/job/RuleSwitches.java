@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,29 @@ public record RuleSwitches(
     }
     return job.withRuleSwitches(
         new RuleSwitches(offsets, formerOffsets, job.ruleSwitches().aggregateSwitches));
+  }
+
+  /**
+   * Returns {@code job} with a pending offset for each start of appended aggregates that its source
+   * had not reached when its topic was replaced. That offset has no meaning in the new topic.
+   */
+  public static JobTopology reopenSkippedSwitches(JobTopology job, long wallMillis) {
+    List<AggregateSwitch> switches = new ArrayList<>();
+    for (AggregateSwitch stored : job.ruleSwitches().aggregateSwitches) {
+      AggregateSwitch change = stored;
+      for (AcceptedGap gap : job.repairs().gaps()) {
+        int index = gap.source().index();
+        long offset = change.getOffset(index);
+        if (gap.tasks().isEmpty()
+            && gap.source().stage() == job.findGroup(change.view())
+            && gap.fromOffset() < offset
+            && JobOffsets.getGeneration(offset) < JobOffsets.getGeneration(gap.toOffset())) {
+          change = change.withPendingOffset(index, wallMillis);
+        }
+      }
+      switches.add(change);
+    }
+    return job.withRuleSwitches(job.ruleSwitches().withAggregateSwitches(switches));
   }
 
   public RuleSwitches withSwitches(List<SwitchProposal> proposals) {

@@ -10,6 +10,7 @@ import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.Repairs;
+import dev.braid.core.job.RuleSwitches;
 import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -198,10 +199,12 @@ final class BaseSummary {
     if (!losses.isEmpty() && !origin.acceptsLoss()) {
       return job.withOrigin(origin.withOutcome(JobOrigin.State.REFUSED, List.copyOf(losses)));
     }
-    return job.withRepairs(
+    JobTopology repaired =
+        job.withRepairs(
             job.input().topicId(),
             job.results(),
-            new Repairs(List.copyOf(gaps), job.repairs().rebuildCounts()))
+            new Repairs(List.copyOf(gaps), job.repairs().rebuildCounts()));
+    return RuleSwitches.reopenSkippedSwitches(repaired, wallMillis)
         .withOrigin(origin.withOutcome(JobOrigin.State.STARTED, List.copyOf(losses)));
   }
 

@@ -10,6 +10,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.RuleSwitches;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
@@ -66,7 +67,10 @@ public final class RepairPlanner {
         reports.stream().filter(report -> report.state() == TaskState.FAILED).toList();
     RepairPlanner planner = new RepairPlanner(job, topics.arrangeFor(job), wallMillis);
     listResultLosses(job, reports).forEach(planner::acceptResultLoss);
-    return new RepairPlan(job, planner.repairJob(failures, resumeOffsets), failures);
+    return new RepairPlan(
+        job,
+        RuleSwitches.reopenSkippedSwitches(planner.repairJob(failures, resumeOffsets), wallMillis),
+        failures);
   }
 
   /** Returns whether a source in {@code reports} has lost input, and cannot be skipped yet. */

@@ -69,6 +69,13 @@ public interface DiskCache {
     return false;
   }
 
+  /**
+   * Deletes the entries of one task that are neither pinned nor among {@code names}.
+   *
+   * @param prefix has the form {@code jobs/JOB/TASK/}
+   */
+  default void retainEntries(String prefix, List<String> names) throws IOException {}
+
   /** Deletes an entry if it exists. */
   void delete(String name) throws IOException;
 }

@@ -22,11 +22,13 @@ final class ErasureSchedule {
 
   private final StoreContext context;
   private final RunSet runSet;
+  private final SegmentCache cache;
 
   /** The runs with a change up to this time are merged once it has passed. */
   private long dueNanos = Clock.NEVER;
 
-  ErasureSchedule(StoreContext context, RunSet runSet) {
+  ErasureSchedule(StoreContext context, RunSet runSet, SegmentCache cache) {
+    this.cache = cache;
     this.context = context;
     this.runSet = runSet;
     if (context.specification.merger().canErase()) {
@@ -41,6 +43,7 @@ final class ErasureSchedule {
   boolean checkDue(long nowNanos) {
     if (nowNanos >= dueNanos && listDueRuns().size() <= 1) {
       dueNanos = findDueNanosAfter(nowNanos);
+      cache.deleteOtherEntries(runSet.getRuns());
       if (!runSet.getRuns().isEmpty()) {
         runSet.recordExpiry();
       }

@@ -89,7 +89,7 @@ final class RestoredStore {
     this.evictor = new RowEvictor(table, context.memory, this::reportMemory);
     this.downloader = new RunDownloader(context, table, segments, blocks, runs);
     this.refiller = new CacheRefiller(context, cache, segments);
-    this.erasures = new ErasureSchedule(context, runSet);
+    this.erasures = new ErasureSchedule(context, runSet, cache);
     this.compactor = new Compactor(context, runSet, uploader, segments, blocks, erasures);
     this.scrubber = new RunScrubber(context, runSet, compactor);
     this.expirer = new RowExpirer(table);

@@ -189,6 +189,26 @@ final class SegmentCache {
         deleted -> {});
   }
 
+  /** Deletes what an earlier epoch or process has left under this store's prefix. */
+  void deleteOtherEntries(List<Run> runs) {
+    List<String> names =
+        runs.stream()
+            .flatMap(run -> run.segments.stream())
+            .map(each -> each.cacheEntryName)
+            .toList();
+    String prefix = context.specification.prefix();
+    context.runInBackground(
+        () -> {
+          try {
+            disk.retainEntries(prefix, names);
+          } catch (IOException exception) {
+            LOGGER.debug("disk cache cannot delete the unused entries of {}", prefix, exception);
+          }
+          return prefix;
+        },
+        deleted -> {});
+  }
+
   private void setMayBeCached(Segment segment, boolean mayBeCached) {
     segment.mayBeCached = mayBeCached;
     if (mayBeCached) {

@@ -175,6 +175,29 @@ class AppendScheduleTest {
     assertThat(readAppendedCount()).isEqualTo(job.key.getEvents().size() - 20);
   }
 
+  @Test
+  void startThatTheSourceHadNotReachedIsChosenAgainInAMirror() {
+    job.runWithLoad(2 * SECOND);
+    job.assertConverges();
+    long countedOffset = job.getInputLog().getEndOffset();
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.produceKeyEvents(5);
+    appendAggregates();
+    job.simulation.runUntil("the aggregates have started", () -> getLastSwitch().isComplete());
+    JobSuccession.cancelJob(job, CancelMode.FORCE);
+    fetches.dropItems();
+    List<byte[]> values = job.getInputLog().listValues(0);
+    job.simulation.getKafka().recreateInputTopic();
+    values.forEach(value -> job.getInputLog().appendRecord(value, false));
+
+    job = JobSuccession.startWithLoss(job, List.of(countedOffset, 0L));
+    runUntilComplete();
+    job.produceKeyEvents(1);
+    job.assertConverges();
+
+    assertThat(readAppendedCount()).isOne();
+  }
+
   private Interceptor<SimulatedNetwork.Message>.Hold holdProposals() {
     return job.simulation
         .getNetwork()

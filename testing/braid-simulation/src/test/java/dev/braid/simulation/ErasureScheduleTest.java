@@ -11,6 +11,7 @@ import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.state.object.ObjectStore.ObjectSummary;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,23 @@ class ErasureScheduleTest {
     }
 
     assertThat(listObjectsWithErasedText()).isEmpty();
+  }
+
+  @Test
+  void periodicMergeDeletesTheCacheEntriesOfAnEarlierProcess() throws IOException {
+    job =
+        new SalesJob(SELLERS, options -> options.backupIntervalNanos = BACKUP_INTERVAL_NANOS)
+            .script;
+    String name = job.simulation.getTopology().getStoragePrefix(job.owner) + "earlier.run";
+    for (var worker : job.simulation.getCluster().listWorkers()) {
+      worker.getDisk().write(name, ERASED_TEXT.getBytes(ISO_8859_1));
+    }
+
+    job.simulation.runFor(2 * BACKUP_INTERVAL_NANOS);
+
+    assertThat(job.simulation.getCluster().listWorkers())
+        .as("workers that have deleted the entry, as the owner's must")
+        .satisfiesOnlyOnce(worker -> assertThat(worker.getDisk().read(name, 0, 1)).isNull());
   }
 
   private void startJob(boolean startsWithoutSink) {

@@ -6,6 +6,7 @@ import dev.braid.state.store.DiskCache;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,6 +18,7 @@ public final class SimulatedDisk implements DiskCache {
   private final SimulationContext context;
   private final Map<String, byte[]> files = new TreeMap<>();
   private final Set<String> damagedNames = new TreeSet<>();
+  private final Set<String> pinnedNames = new TreeSet<>();
   private long failingUntilNanos;
 
   public SimulatedDisk(SimulationContext context) {
@@ -52,6 +54,28 @@ public final class SimulatedDisk implements DiskCache {
   public void delete(String name) throws IOException {
     checkNotFailing();
     files.remove(name);
+  }
+
+  @Override
+  public void setPinned(String name, boolean isPinned) {
+    if (isPinned) {
+      pinnedNames.add(name);
+    } else {
+      pinnedNames.remove(name);
+    }
+  }
+
+  @Override
+  public void retainEntries(String prefix, List<String> names) throws IOException {
+    checkNotFailing();
+    Set<String> retainedNames = Set.copyOf(names);
+    files
+        .keySet()
+        .removeIf(
+            name ->
+                name.startsWith(prefix)
+                    && !retainedNames.contains(name)
+                    && !pinnedNames.contains(name));
   }
 
   /** Returns the files that a fault has erased or corrupted, or of which it has failed a read. */
