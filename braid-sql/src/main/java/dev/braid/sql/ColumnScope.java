@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param description names the table in a message
  * @param window adds the columns {@code window_start} and {@code window_end}
+ * @param windowBounds the values of those two columns, or none without a window
  */
 record ColumnScope(
     DeclaredSource source,
     String description,
     List<ColumnBinding> columns,
-    @Nullable WindowPlan window) {
+    @Nullable WindowPlan window,
+    List<Expression> windowBounds) {
   private static final int MAX_LISTED_COLUMN_COUNT = 20;
 
   /** Returns the name if {@code syntax} is one unqualified name, and otherwise null. */
@@ -57,11 +59,17 @@ record ColumnScope(
         source,
         description,
         Stream.concat(columns.stream(), addedColumns.stream()).toList(),
-        window);
+        window,
+        windowBounds);
   }
 
-  ColumnScope withWindow(WindowPlan newWindow) {
-    return new ColumnScope(source, description, columns, newWindow);
+  ColumnScope withWindow(WindowPlan newWindow, int languageVersion) {
+    return new ColumnScope(
+        source,
+        description,
+        columns,
+        newWindow,
+        List.of(new Expression.WindowStart(), newWindow.createEndExpression(languageVersion)));
   }
 
   /** Resolves a column reference, whose subscripts {@code translator} translates. */
@@ -97,10 +105,7 @@ record ColumnScope(
 
   /** Returns the values of {@code window_start} and {@code window_end}, if there is a window. */
   List<Expression> listWindowBounds() {
-    return window == null
-        ? List.of()
-        : List.of(
-            new Expression.WindowStart(), WindowPlan.createEndExpression(window.sizeMillis()));
+    return windowBounds;
   }
 
   /**

@@ -16,7 +16,7 @@ record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit, TimeZ
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
   static final int POSTGRES_TIME_ROUNDING_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION + 1;
-  static final int CURRENT_VERSION = ViewPlan.V4_RULES_LANGUAGE_VERSION;
+  static final int CURRENT_VERSION = ViewPlan.EXACT_MERGE_LANGUAGE_VERSION;
 
   /** Creates the dialect of a view that is not stored. */
   Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit) {
@@ -38,6 +38,10 @@ record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit, TimeZ
 
   boolean refusesNotAfterConcatenation() {
     return languageVersion > MONOTONIC_DISTINCT_VERSION;
+  }
+
+  boolean refusesConversionOfLocalWindows() {
+    return languageVersion >= ViewPlan.EXACT_MERGE_LANGUAGE_VERSION;
   }
 
   /** Returns whether a CAST from BIGINT to TIMESTAMP detects the unit, as a column does. */

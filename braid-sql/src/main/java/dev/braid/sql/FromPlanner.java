@@ -66,7 +66,10 @@ final class FromPlanner {
             .time()
             .createError("with a retention, the window's time cannot be a local time");
       }
-      scope = scope.withWindow(window);
+      if (dialect.refusesConversionOfLocalWindows()) {
+        dialect.timeZones().recordSelection(new Expression.WindowStart(), window.time());
+      }
+      scope = scope.withWindow(window, dialect.languageVersion());
     }
     List<UnnestPlan> unnests = new ArrayList<>(table.unnests);
     for (UnnestClause unnest : query.unnests()) {
@@ -109,7 +112,9 @@ final class FromPlanner {
       }
     }
     return new Relation(
-        new ColumnScope(source, "view " + view.name(), columns, null), input.unnests, input.filter);
+        new ColumnScope(source, "view " + view.name(), columns, null, List.of()),
+        input.unnests,
+        input.filter);
   }
 
   /** A row that the inner filter excludes, also by NULL, cannot fail in the outer one. */
@@ -137,7 +142,8 @@ final class FromPlanner {
               .formatted(sourceName, quoteText(table.text())));
     }
     ColumnScope storedScope =
-        new ColumnScope(source, "source " + sourceName, source.bindColumns(qualifier), null);
+        new ColumnScope(
+            source, "source " + sourceName, source.bindColumns(qualifier), null, List.of());
     List<ColumnBinding> computedColumns = new ArrayList<>();
     for (Query.Item item : source.computedColumns()) {
       ColumnBinding column = bindExpression(item, storedScope);

@@ -61,7 +61,9 @@ final class TimeZones {
     return new Expression.AtTimeZone(time.convertTo(ColumnType.TIMESTAMP), name, table);
   }
 
-  /** Declares that the aggregate {@code result} selects one value of {@code argument}. */
+  /**
+   * Declares that {@code result}, an aggregate or a window's start, is a value of {@code argument}.
+   */
   void recordSelection(Expression result, Expression argument) {
     if (Expression.containsPart(argument, Expression.AtTimeZone.class::isInstance)) {
       localAggregates.add(result);

@@ -96,6 +96,30 @@ class TimeZoneTest {
         .hasMessageContaining("already depends on a local time");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"window_start", "window_end", "(window_start + INTERVAL '1' HOUR)"})
+  void boundOfALocalWindowIsNotShiftedAgain(String bound) throws Exception {
+    String query =
+        "SELECT %s AT TIME ZONE 'Asia/Tokyo' AS t FROM TUMBLE(s, %s, INTERVAL '1' DAY) GROUP BY window_start";
+    LocalView utcView = new LocalView(COLUMNS, query.formatted(bound, "ts"));
+
+    assertThat(utcView.addRecord("{\"ts\":\"2027-01-06T00:00\"}")).isNull();
+    assertThatThrownBy(
+            () -> new LocalView(COLUMNS, query.formatted(bound, "ts AT TIME ZONE 'Asia/Tokyo'")))
+        .hasMessageContaining("already depends on a local time");
+  }
+
+  @Test
+  void decodedPlansShareOneCopyOfTheRules() throws Exception {
+    ObjectMapper mapper = new ObjectMapper();
+    String json =
+        mapper.writeValueAsString(TimeZoneTable.captureZones(TimeZoneTable.listZoneNames()));
+    TimeZoneTable first = mapper.readValue(json, TimeZoneTable.class);
+    TimeZoneTable second = mapper.readValue(json, TimeZoneTable.class);
+
+    assertThat(second).isSameAs(first);
+  }
+
   private static String encodeZone(String name) {
     return TimeZoneTable.captureZones(List.of(name)).getEncodedRules();
   }

@@ -35,7 +35,8 @@ import java.util.stream.Stream;
   @JsonSubTypes.Type(value = Expression.AtTimeZone.class, name = "at_time_zone"),
   @JsonSubTypes.Type(value = Expression.RecordValue.class, name = "record_value"),
   @JsonSubTypes.Type(value = Expression.RowValue.class, name = "row_value"),
-  @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start")
+  @JsonSubTypes.Type(value = Expression.WindowStart.class, name = "window_start"),
+  @JsonSubTypes.Type(value = Expression.WindowEnd.class, name = "window_end")
 })
 public sealed interface Expression {
   Expression TRUE = new NumberLiteral(1);
@@ -96,6 +97,14 @@ public sealed interface Expression {
 
   /** The last key column of a view that has a {@link WindowPlan}. */
   record WindowStart() implements Leaf {}
+
+  /** The column {@code window_end}. It is {@code sum}, except in a merge of several windows. */
+  record WindowEnd(Expression sum) implements Expression {
+    @Override
+    public List<Expression> listOperands() {
+      return List.of(sum);
+    }
+  }
 
   record Comparison(
       ComparisonOperator operator, ColumnType operandType, Expression left, Expression right)

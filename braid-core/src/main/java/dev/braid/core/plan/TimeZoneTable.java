@@ -2,12 +2,15 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.ref.WeakReference;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +18,36 @@ import org.jspecify.annotations.Nullable;
  * the plan, because another JDK would otherwise change a replay (R1). It is thread-safe.
  */
 public final class TimeZoneTable {
+  /** The decoded rules of all zones take over 1 MB, so equal tables are one instance. */
+  private static final Map<String, WeakReference<TimeZoneTable>> TABLES_BY_RULES =
+      new WeakHashMap<>();
+
   private final String encodedRules;
 
-  /** Decoded on first use, and shared by all tasks that have this plan. */
+  /** Decoded on first use, and shared by all plans with these rules. */
   private volatile @Nullable Map<String, ZoneRules> rulesByName;
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  TimeZoneTable(String encodedRules) {
+  private TimeZoneTable(String encodedRules) {
     this.encodedRules = encodedRules;
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static synchronized TimeZoneTable internTable(String encodedRules) {
+    WeakReference<TimeZoneTable> reference = TABLES_BY_RULES.get(encodedRules);
+    TimeZoneTable table = reference == null ? null : reference.get();
+    if (table == null) {
+      table = new TimeZoneTable(encodedRules);
+      // A put would keep the former key, which the new table does not refer to.
+      TABLES_BY_RULES.remove(encodedRules);
+      TABLES_BY_RULES.put(encodedRules, new WeakReference<>(table));
+    }
+    return table;
+  }
+
+  /** Returns the time whose fields in UTC are those of {@code epochMillis} under {@code rules}. */
+  public static long convertToLocalMillis(ZoneRules rules, long epochMillis) {
+    return epochMillis
+        + 1000L * rules.getOffset(Instant.ofEpochMilli(epochMillis)).getTotalSeconds();
   }
 
   /** Returns this JDK's zones, without abbreviations, on whose offsets SQL dialects disagree. */
@@ -37,7 +62,7 @@ public final class TimeZoneTable {
   public static TimeZoneTable captureZones(List<String> names) {
     Map<String, ZoneRules> rules = new LinkedHashMap<>();
     names.forEach(name -> rules.put(name.toLowerCase(Locale.ROOT), ZoneId.of(name).getRules()));
-    return new TimeZoneTable(TimeZoneCodec.encodeRules(rules));
+    return internTable(TimeZoneCodec.encodeRules(rules));
   }
 
   /** Returns the rules of the zone {@code name}, in any letter case, or null. */

@@ -51,6 +51,9 @@ public record ViewPlan(
   /** From this language version on, a view applies {@link InputRules#V4} to all records. */
   public static final int V4_RULES_LANGUAGE_VERSION = 5;
 
+  /** From this language version on, {@code window_end} is an {@link Expression.WindowEnd}. */
+  public static final int EXACT_MERGE_LANGUAGE_VERSION = 6;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);

@@ -1,5 +1,10 @@
 package dev.braid.core.plan;
 
+import java.time.zone.ZoneRules;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+
 /**
  * The event-time windows of a view. A window starts at {@code offsetMillis} plus each multiple of
  * {@code slideMillis}. Its start is the view's last key column.
@@ -11,16 +16,53 @@ package dev.braid.core.plan;
 public record WindowPlan(
     Expression time, long sizeMillis, long slideMillis, long offsetMillis, long retentionMillis) {
   private static final int MIN_BOUNDARY_COUNT_PER_RETENTION = 1024;
+  private static final long MIN_ZONE_OFFSET_MILLIS = TimeUnit.MINUTES.toMillis(15);
+  private static final long MAX_ZONE_OFFSET_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   /** Returns the number of windows that contain any one time. */
   public int countWindowsPerEvent() {
     return (int) (sizeMillis / slideMillis);
   }
 
-  /** Returns the value of {@code window_end} in a view whose windows have {@code sizeMillis}. */
-  public static Expression createEndExpression(long sizeMillis) {
-    return Expression.Call.of(
-        Operation.ADD, new Expression.WindowStart(), new Expression.NumberLiteral(sizeMillis));
+  /** Returns the value of {@code window_end} in a view with {@code languageVersion}. */
+  public Expression createEndExpression(int languageVersion) {
+    Expression sum =
+        Expression.Call.of(
+            Operation.ADD, new Expression.WindowStart(), new Expression.NumberLiteral(sizeMillis));
+    return languageVersion >= ViewPlan.EXACT_MERGE_LANGUAGE_VERSION
+        ? new Expression.WindowEnd(sum)
+        : sum;
+  }
+
+  /**
+   * Returns the {@link #time} of an event that happens at {@code wallMillis}, or nothing if the
+   * plan does not determine it. An added constant may convert to a local time as well as from one.
+   */
+  public OptionalLong convertWallTime(long wallMillis) {
+    if (time instanceof Expression.AtTimeZone zoned
+        && zoned.zone() instanceof Expression.TextLiteral zone
+        && !isShifted(zoned.time())) {
+      ZoneRules rules = Objects.requireNonNull(zoned.table().findRules(zone.value()));
+      return OptionalLong.of(TimeZoneTable.convertToLocalMillis(rules, wallMillis));
+    }
+    return isShifted(time) ? OptionalLong.empty() : OptionalLong.of(wallMillis);
+  }
+
+  private static boolean isShifted(Expression value) {
+    return Expression.containsPart(
+        value,
+        part ->
+            part instanceof Expression.AtTimeZone
+                || (part instanceof Expression.Call call
+                    && (call.operation() == Operation.ADD || call.operation() == Operation.SUBTRACT)
+                    && call.arguments().stream().anyMatch(WindowPlan::isTimeZoneOffset)));
+  }
+
+  /** Smaller constants, as in a rounding, and larger ones, as for another epoch, are no offsets. */
+  private static boolean isTimeZoneOffset(Expression value) {
+    return value instanceof Expression.NumberLiteral literal
+        && Math.abs(literal.value()) >= MIN_ZONE_OFFSET_MILLIS
+        && Math.abs(literal.value()) <= MAX_ZONE_OFFSET_MILLIS;
   }
 
   /** Returns the start of the latest window that contains {@code timeMillis}. */

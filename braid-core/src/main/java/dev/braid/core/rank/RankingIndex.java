@@ -242,6 +242,9 @@ final class RankingIndex {
 
   /** Returns the present in the time zone of the windows. */
   private long getPresentMillis() {
-    return clock.getWallMillis();
+    long wallMillis = clock.getWallMillis();
+    return windowPlan == null
+        ? wallMillis
+        : windowPlan.convertWallTime(wallMillis).orElse(wallMillis);
   }
 }

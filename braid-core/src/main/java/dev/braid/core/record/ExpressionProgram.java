@@ -228,7 +228,7 @@ final class ExpressionProgram {
     if (expression instanceof Expression.AtTimeZone zoned) {
       return compileCall(new TimeZoneOperator(zoned.table(), operands, result), operands, node);
     }
-    if (expression instanceof Expression.TryCast) {
+    if (expression instanceof Expression.TryCast || expression instanceof Expression.WindowEnd) {
       return () -> result.copyFrom(operands[0]);
     }
     if (expression instanceof Expression.Case) {

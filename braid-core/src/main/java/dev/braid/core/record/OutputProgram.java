@@ -81,7 +81,7 @@ final class OutputProgram {
     WindowPlan window = view.window();
     if (windowEnd != null
         && window != null
-        && expression.equals(WindowPlan.createEndExpression(window.sizeMillis()))) {
+        && expression.equals(window.createEndExpression(view.languageVersion()))) {
       return windowEnd;
     }
     // A literal needs no key, even if it is one, and must have its value from the start.

@@ -1,7 +1,6 @@
 package dev.braid.core.record;
 
 import dev.braid.core.plan.TimeZoneTable;
-import java.time.Instant;
 import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +32,7 @@ final class TimeZoneOperator implements Operator {
     String failure =
         CalendarOperator.checkDay(Math.floorDiv(time.number, CalendarOperator.DAY_MILLIS));
     if (failure == null) {
-      result.setNumber(
-          time.number
-              + 1000L * rules.getOffset(Instant.ofEpochMilli(time.number)).getTotalSeconds());
+      result.setNumber(TimeZoneTable.convertToLocalMillis(rules, time.number));
     }
     return failure;
   }

@@ -11,6 +11,7 @@ import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The consecutive windows that a request selects with {@code last} and {@code until}. */
@@ -31,7 +32,10 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
     return new WindowRange(
         view,
         plan,
-        plan.findLatestStart(until == null ? nowMillis : parseTime("until", until)),
+        plan.findLatestStart(
+            until == null
+                ? convertWallTime(view, plan, nowMillis, "until")
+                : parseTime("until", until)),
         (int) windowCount);
   }
 
@@ -93,11 +97,24 @@ record WindowRange(ViewPlan view, WindowPlan plan, long latestStartMillis, int w
       return null;
     }
     if (text == null) {
-      return plan.findLatestStart(nowMillis) - plan.sizeMillis() + plan.slideMillis();
+      return plan.findLatestStart(convertWallTime(view, plan, nowMillis, "window_start"))
+          - plan.sizeMillis()
+          + plan.slideMillis();
     }
     long startMillis = parseTime("window_start", text);
     ViewCodec.checkWindowStart(plan, Long.toString(startMillis));
     return startMillis;
+  }
+
+  private static long convertWallTime(
+      ViewPlan view, WindowPlan plan, long wallMillis, String parameterName) {
+    OptionalLong timeMillis = plan.convertWallTime(wallMillis);
+    if (timeMillis.isEmpty()) {
+      throw HttpException.ofBadRequest(
+          "%s is required, because the window's time in view %s has an offset or a time zone that does not determine the present window"
+              .formatted(parameterName, view.name()));
+    }
+    return timeMillis.getAsLong();
   }
 
   private static long parseTime(String name, String text) {

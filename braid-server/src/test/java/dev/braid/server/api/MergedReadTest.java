@@ -38,7 +38,8 @@ class MergedReadTest {
       """
       CREATE SOURCE events (ts TIMESTAMP, shop VARCHAR) WITH (bootstrap_servers = 'k:1', topic = 'in');
       CREATE MATERIALIZED VIEW shops AS
-      SELECT shop, window_start, window_end, window_end - INTERVAL '1' SECOND AS last_second, COUNT(*) AS n
+      SELECT shop, window_start, window_end, window_end - INTERVAL '1' SECOND AS last_second,
+        window_start + INTERVAL '5' SECOND AS second_start, COUNT(*) AS n
       FROM TUMBLE(events, ts, INTERVAL '5' SECOND) GROUP BY shop, window_start, window_end;
       CREATE MATERIALIZED VIEW totals AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, ts, INTERVAL '5' SECOND) GROUP BY window_start;
@@ -120,7 +121,7 @@ class MergedReadTest {
             """
             {"window_start":5000,"window_end":20000,"results":[
              {"key":"a","status":"ok","row":{"shop":"a","window_start":5000,"window_end":20000,
-              "last_second":19000,"n":5,"version":5,"complete_through":"1970-01-01T00:00:07.000Z"}},
+              "last_second":19000,"second_start":10000,"n":5,"version":5,"complete_through":"1970-01-01T00:00:07.000Z"}},
              {"key":"b","status":"unavailable"},{"key":"c","status":"expired"},
              {"key":"d","status":"absent"}]}""");
   }
