@@ -30,13 +30,14 @@ class DistributionTest {
   /** These values are part of the stored format. */
   @Test
   void keyHeaderAndHashesArePinned() throws Exception {
-    byte[] key = new KeyCodec(compileView("(shop)" + QUERY)).encodeKey(List.of("7", "s", "i"));
+    ViewPlan view = compileView("(shop)" + QUERY);
+    byte[] key = new KeyCodec(view).encodeKey(List.of("7", "s", "i"));
 
     assertThat(new String(key, StandardCharsets.ISO_8859_1)).isEqualTo("\376\7\0\3[7,\"s\",\"i\"]");
     assertThat(
             KeyHash.hashKey(key, 0, key.length)
                 + " "
-                + KeyRouter.computeRoutingHash(key, 0, key.length))
+                + KeyRouter.computeRoutingHash(view, key, 0, key.length))
         .isEqualTo("8044712870181131192 56751613");
   }
 
@@ -58,11 +59,10 @@ class DistributionTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "[", "[\"a\\", "other"})
   void keyOfAnotherProducerCanBeRouted(String recordKey) throws Exception {
-    byte[] key =
-        new KeyCodec(compileView("(shop, seller)" + QUERY))
-            .restoreHeader(recordKey.getBytes(UTF_8));
+    ViewPlan view = compileView("(shop, seller)" + QUERY);
+    byte[] key = new KeyCodec(view).restoreHeader(recordKey.getBytes(UTF_8));
 
-    assertThat(KeyRouter.computeRoutingHash(key, 0, key.length)).isNotNegative();
+    assertThat(KeyRouter.computeRoutingHash(view, key, 0, key.length)).isNotNegative();
   }
 
   @ParameterizedTest

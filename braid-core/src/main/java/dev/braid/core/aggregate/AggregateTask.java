@@ -8,6 +8,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.ReadBudget;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
 import dev.braid.core.edge.RowReceiver;
@@ -93,7 +94,10 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     this.context = context;
     Parallelism parallelism = context.getTopology().parallelism();
     Shard shard = Shard.ofOwner(parallelism, context.getId());
-    this.ownKeys = shard.modulus() == parallelism.countOriginalOwners() ? KeyFilter.ALL : shard;
+    this.ownKeys =
+        shard.modulus() == parallelism.countOriginalOwners()
+            ? KeyFilter.ALL
+            : shard.createKeyFilter(plan.views().get(view));
     this.slots =
         new Slots(
             store,
@@ -200,7 +204,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       case READ_QUERY ->
           ReadServer.answerQuery(context.getServices().outbox(), message, this::readKey);
       case WINDOW_QUERY ->
-          ReadServer.answerQuery(context.getServices().outbox(), message, this::mergeWindows);
+          ReadServer.answerWindowQuery(context.getServices().outbox(), message, this::mergeWindows);
       default ->
           throw new FormatException(
               "an aggregate task got a message of type " + message.header().type());
@@ -548,7 +552,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     return releaseResult(result, completeThroughMillis);
   }
 
-  private ReadResult mergeWindows(byte[] subset) {
+  private ReadResult mergeWindows(byte[] subset, ReadBudget budget) {
     ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
     List<byte[]> keys = WindowSubsets.listKeys(subset, view);
     long completeThroughMillis = Long.MAX_VALUE;
@@ -559,7 +563,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       completeThroughMillis = Math.min(completeThroughMillis, completeThrough.getKeyMillis(key));
     }
     return releaseResult(
-        ownedRows.mergeWindows(keys, completeThroughMillis), completeThroughMillis);
+        ownedRows.mergeWindows(keys, completeThroughMillis, budget), completeThroughMillis);
   }
 
   /** Returns {@code result} if this task may answer reads. */

@@ -47,6 +47,7 @@ final class ChangeLog {
   private final Int2LongMap forgottenStamps = new Int2LongOpenHashMap(0);
 
   private final KeyRouter router;
+  private final int view;
   private final long stampLimit;
   private long lastStamp;
   private int keyBytes;
@@ -55,9 +56,11 @@ final class ChangeLog {
       int epoch,
       TaskSettings settings,
       KeyRouter router,
+      int view,
       RandomGenerator random,
       StoredChangeLog stored) {
     this.router = router;
+    this.view = view;
     maxKeyCount = Math.min(MAX_KEY_COUNT, settings.spillRowCount());
     lastStamp = Math.multiplyExact(epoch, 1L << CHANGE_BITS);
     stampLimit = lastStamp + (1L << CHANGE_BITS) - 1;
@@ -135,7 +138,7 @@ final class ChangeLog {
       changes.remove(ByteBuffer.wrap(oldest.key()));
       keyBytes -= oldest.key().length;
       forgottenStamps.put(
-          router.getOriginalIndex(router.getOwnerIndex(oldest.key(), 0, oldest.key().length)),
+          router.getOriginalIndex(router.getOwnerIndex(view, oldest.key(), 0, oldest.key().length)),
           oldest.stamp());
     }
   }

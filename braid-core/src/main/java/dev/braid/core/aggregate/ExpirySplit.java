@@ -5,6 +5,7 @@ import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.Rescale;
 import dev.braid.core.metadata.StoredChildCounts;
 import dev.braid.core.metadata.StoredWindowCounts;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.task.TaskContext;
@@ -100,7 +101,8 @@ final class ExpirySplit {
   void addExpiredEvents(
       byte[] key, int offset, int length, long eventCount, boolean isProvisional) {
     if (childOwnerCount > 0) {
-      int ownerIndex = KeyRouter.computeRoutingHash(key, offset, length) % childOwnerCount;
+      ViewPlan view = context.getTopology().plan().views().get(context.getId().stage());
+      int ownerIndex = KeyRouter.computeRoutingHash(view, key, offset, length) % childOwnerCount;
       long[] counts = isProvisional ? provisionalCounts.getCounts(key, offset, length) : ownCounts;
       counts[ownerIndex / (childOwnerCount / ownCounts.length)] += eventCount;
     }

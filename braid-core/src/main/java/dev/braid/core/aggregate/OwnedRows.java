@@ -6,6 +6,7 @@ import dev.braid.core.accumulator.RecordCopy;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.EntryGroup;
 import dev.braid.core.channel.Marker;
+import dev.braid.core.channel.ReadBudget;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.core.rank.CandidateServer;
 import dev.braid.core.read.PageResult;
@@ -31,6 +32,9 @@ final class OwnedRows implements CandidateServer.Rows {
   interface ChangeListener {
     void handleChange(int row, byte[] key, int offset, int length);
   }
+
+  /** The merged bytes that take about as long as the lookup of one window. */
+  private static final int WINDOW_LOOKUP_BYTES = 128;
 
   private final LazyTable table;
   private final Slots slots;
@@ -161,7 +165,7 @@ final class OwnedRows implements CandidateServer.Rows {
    * Returns the merge of the windows with {@code keys}, oldest first, with accumulators as its
    * blobs. It reads all of them, so that all start to load.
    */
-  ReadResult mergeWindows(List<byte[]> keys, long completeThroughMillis) {
+  ReadResult mergeWindows(List<byte[]> keys, long completeThroughMillis, ReadBudget budget) {
     // Windows are withheld, sealed and expired in the order of their time.
     byte[] oldestKey = keys.get(0);
     ReadResult refusal = expiry == null ? null : expiry.findRefusal(oldestKey);
@@ -187,6 +191,8 @@ final class OwnedRows implements CandidateServer.Rows {
         merger.addResult(ReadResult.UNAVAILABLE);
       }
     }
+    budget.addMergedBytes(
+        merger.getProcessedBytes() + (long) keys.size() * (WINDOW_LOOKUP_BYTES + oldestKey.length));
     return merger.buildResult();
   }
 

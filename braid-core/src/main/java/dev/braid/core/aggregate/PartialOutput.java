@@ -106,7 +106,8 @@ final class PartialOutput implements UnconfirmedRows.Table {
   }
 
   int findEdge(byte[] key, int offset, int length) {
-    int ownerIndex = context.getRouter().getOwnerIndex(key, offset, length);
+    int ownerIndex =
+        context.getRouter().getOwnerIndex(context.getId().stage(), key, offset, length);
     if (parentCount > 0 && subscribedParents.get(ownerIndex % parentCount)) {
       ownerIndex %= parentCount;
     }
@@ -135,7 +136,8 @@ final class PartialOutput implements UnconfirmedRows.Table {
 
   /** Returns the edge that the key has once its owner is split. */
   int findChildEdge(byte[] key, int offset, int length) {
-    return findOwnerEdge(context.getRouter().getOwnerIndex(key, offset, length));
+    return findOwnerEdge(
+        context.getRouter().getOwnerIndex(context.getId().stage(), key, offset, length));
   }
 
   /** Returns the distance between the edges of a parent's children, or else the number of edges. */

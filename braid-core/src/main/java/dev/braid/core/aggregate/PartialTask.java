@@ -83,6 +83,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context.getEpoch(),
             context.getSettings(),
             context.getRouter(),
+            context.getId().stage(),
             context.getServices().random(),
             metadata.changeLog());
     if (metadata.mayPrecedeLostState()) {

@@ -32,6 +32,7 @@ public final class Outbox {
   private final List<Packet> packets = new ArrayList<>();
   private final Map<Endpoint, Packet> openPackets = new HashMap<>();
   private final ObjectOpenHashSet<Endpoint> knownEndpoints = new ObjectOpenHashSet<>();
+  private final ReadBudget readBudget = new ReadBudget();
   private ByteWriter payloadBytes = new ByteWriter();
 
   public Outbox(Endpoint origin) {
@@ -61,6 +62,10 @@ public final class Outbox {
     PacketFormat.writeEntry(packet.bytes, target, payloadBytes);
   }
 
+  public ReadBudget getReadBudget() {
+    return readBudget;
+  }
+
   public Endpoint getOrigin() {
     return origin;
   }
@@ -87,6 +92,7 @@ public final class Outbox {
   public void discardMessages() {
     packets.clear();
     openPackets.clear();
+    readBudget.reset();
     // No memory area covers this buffer, and each event loop has one.
     if (payloadBytes.getArray().length > TARGET_PACKET_BYTES) {
       payloadBytes = new ByteWriter();

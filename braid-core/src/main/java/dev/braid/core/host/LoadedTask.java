@@ -358,6 +358,7 @@ final class LoadedTask {
         parentJob.getBackupPrefix(parent),
         getStateName(parentJob, parent),
         rescale.getFirstChildEpoch(child),
-        Shard.ofOwner(topology.parallelism(), child));
+        Shard.ofOwner(topology.parallelism(), child)
+            .createKeyFilter(topology.plan().views().get(child.stage())));
   }
 }

@@ -6,6 +6,7 @@ import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.routing.Shard;
+import dev.braid.state.KeyFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class ChildMetadata {
     JobTopology parentJob = job.deriveParentJob();
     OwnerMetadata parent = (OwnerMetadata) MetadataCodec.decodeMetadata(bytes, parentJob, parentId);
     Shard shard = Shard.ofOwner(job.parallelism(), child);
+    KeyFilter ownKeys = shard.createKeyFilter(job.plan().views().get(child.stage()));
     List<StoredSink> sinks = new ArrayList<>();
     for (int sink = 0;
         sink < job.results().size() && sinks.size() < parent.sinks().size();
@@ -44,7 +46,7 @@ public final class ChildMetadata {
                     .listSinkTasks(sink, child).stream()
                         .map(
                             task ->
-                                selectKeys(stored.edges().get(parentEdges.indexOf(task)), shard))
+                                selectKeys(stored.edges().get(parentEdges.indexOf(task)), ownKeys))
                         .toList(),
                 stored.fill()));
       }
@@ -118,12 +120,12 @@ public final class ChildMetadata {
         totals.mergedEndMillis());
   }
 
-  private static StoredSinkEdge selectKeys(StoredSinkEdge edge, Shard shard) {
+  private static StoredSinkEdge selectKeys(StoredSinkEdge edge, KeyFilter ownKeys) {
     KeyList keys = new KeyList();
     edge.unconfirmedKeys()
         .visitKeys(
             (key, offset, length) -> {
-              if (shard.containsKey(key, offset, length)) {
+              if (ownKeys.containsKey(key, offset, length)) {
                 keys.addKey(key, offset, length);
               }
             });

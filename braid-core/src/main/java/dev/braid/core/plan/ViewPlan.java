@@ -51,7 +51,10 @@ public record ViewPlan(
   /** From this language version on, a view applies {@link InputRules#V4} to all records. */
   public static final int V4_RULES_LANGUAGE_VERSION = 5;
 
-  /** From this language version on, {@code window_end} is an {@link Expression.WindowEnd}. */
+  /**
+   * From this language version on, {@code window_end} is an {@link Expression.WindowEnd}, and a
+   * tumbling view {@link #colocatesWindows}.
+   */
   public static final int EXACT_MERGE_LANGUAGE_VERSION = 6;
 
   public ViewPlan {
@@ -262,6 +265,13 @@ public record ViewPlan(
 
   public boolean deduplicates() {
     return findRecordCopy().isPresent();
+  }
+
+  /** Returns whether all windows of a key have one owner, which a merged row needs for P5. */
+  public boolean colocatesWindows() {
+    return languageVersion >= EXACT_MERGE_LANGUAGE_VERSION
+        && window != null
+        && window.sizeMillis() == window.slideMillis();
   }
 
   /** Returns the windows if they have a retention. */

@@ -7,6 +7,7 @@ import dev.braid.core.job.Endpoint;
 import dev.braid.core.plan.RowOrder;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.routing.Shard;
+import dev.braid.state.KeyFilter;
 import dev.braid.state.PageRead;
 import dev.braid.state.RowPage;
 import java.util.LinkedHashMap;
@@ -154,11 +155,12 @@ public final class PageServer {
   /** A parent answers for each of its children separately. */
   private RowPage selectRows(PageQuery query, RowPage page) {
     Shard shard = getShard(query);
+    KeyFilter shardKeys = shard.createKeyFilter(view.get());
     return shard.equals(ownShard)
         ? page
         : new RowPage(
             page.rows().stream()
-                .filter(row -> shard.containsKey(row.key(), 0, row.key().length))
+                .filter(row -> shardKeys.containsKey(row.key(), 0, row.key().length))
                 .toList(),
             page.endHash());
   }

@@ -223,7 +223,7 @@ final class PendingRead {
     return switch (result.status()) {
       case OK -> result.row()[RowLayout.VERSION] >= request.minimumVersion();
       case ABSENT -> request.minimumVersion() <= 0;
-      case EXPIRED, ERASED -> true;
+      case EXPIRED, ERASED, MERGE_FAILED -> true;
       case UNAVAILABLE -> false;
     };
   }

@@ -16,6 +16,7 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
   private static final int AVAILABLE_TAG = 1;
   private static final int EXPIRED_TAG = 2;
   private static final int ERASED_TAG = 3;
+  private static final int MERGE_FAILED_TAG = 4;
 
   public static ReadReply readFrom(ByteReader reader) {
     ReadReply reply = new ReadReply(reader.readLong(), new IntArrayList(), new ArrayList<>());
@@ -27,6 +28,7 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
             case AVAILABLE_TAG -> readAvailableResult(reader);
             case EXPIRED_TAG -> ReadResult.EXPIRED;
             case ERASED_TAG -> ReadResult.ERASED;
+            case MERGE_FAILED_TAG -> ReadResult.ofMergeFailure(reader.readString());
             default -> throw new FormatException("a read result has an unknown tag");
           });
     }
@@ -43,12 +45,15 @@ public record ReadReply(long readId, IntList indexes, List<ReadResult> results) 
             case OK, ABSENT -> AVAILABLE_TAG;
             case EXPIRED -> EXPIRED_TAG;
             case ERASED -> ERASED_TAG;
+            case MERGE_FAILED -> MERGE_FAILED_TAG;
             case UNAVAILABLE -> UNAVAILABLE_TAG;
           };
       writer.writeVarLong(indexes.getInt(position));
       writer.writeByte(tag);
       if (tag == AVAILABLE_TAG) {
         writeAvailableResult(result, writer);
+      } else if (tag == MERGE_FAILED_TAG) {
+        writer.writeString(result.decodeMergeFailure());
       }
     }
   }

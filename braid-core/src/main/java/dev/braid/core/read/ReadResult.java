@@ -1,5 +1,7 @@
 package dev.braid.core.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.braid.state.table.Blobs;
 
 /**
@@ -28,6 +30,15 @@ public record ReadResult(
     return new ReadResult(Status.ABSENT, NO_WORDS, Blobs.NONE, completeThroughMillis, 0);
   }
 
+  public static ReadResult ofMergeFailure(String reason) {
+    return new ReadResult(
+        Status.MERGE_FAILED, NO_WORDS, new byte[][] {reason.getBytes(UTF_8)}, 0, 0);
+  }
+
+  public String decodeMergeFailure() {
+    return new String(blobs[0], UTF_8);
+  }
+
   /** Returns the size of the row's words and blobs. */
   public int computeValueBytes() {
     int sizeBytes = Long.BYTES * row.length;
@@ -47,6 +58,8 @@ public record ReadResult(
 
     /** A record has met the view's {@code delete_when}. */
     ERASED,
+    /** The windows of a subset cannot be merged. The only blob is the reason. */
+    MERGE_FAILED,
     /** The key is recovering, or its row is below the minimum version. */
     UNAVAILABLE
   }

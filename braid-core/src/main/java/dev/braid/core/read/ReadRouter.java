@@ -9,7 +9,6 @@ import dev.braid.core.channel.Outbox;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskId;
-import dev.braid.core.job.TaskKind;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -257,13 +256,9 @@ public final class ReadRouter {
       if (read.isUnavailable(index)) {
         byte[] key = request.keys().get(index);
         TaskId owner =
-            request.hasWindowSubsets()
-                ? job.getTopology()
-                    .parallelism()
-                    .findCurrentOwner(
-                        new TaskId(
-                            TaskKind.AGGREGATE, request.view(), WindowSubsets.readOwnerIndex(key)))
-                : router.getOwner(request.view(), key);
+            router.getOwner(
+                request.view(),
+                request.hasWindowSubsets() ? WindowSubsets.readOldestKey(key) : key);
         if (!read.getQueriesByOwner().containsKey(owner)) {
           indexesByOwner.computeIfAbsent(owner, unused -> new IntArrayList()).add(index);
         }

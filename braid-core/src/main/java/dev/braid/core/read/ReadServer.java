@@ -5,9 +5,11 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.Outbox;
 import dev.braid.core.channel.Payload;
+import dev.braid.core.channel.ReadBudget;
 import dev.braid.core.job.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -32,6 +34,9 @@ public final class ReadServer {
     for (byte[] key : query.keys()) {
       ReadResult result =
           valueBytes < MAX_REPLY_VALUE_BYTES ? keyReader.apply(key) : ReadResult.UNAVAILABLE;
+      if (!outbox.getReadBudget().tryAddRow(result.computeValueBytes())) {
+        result = ReadResult.UNAVAILABLE;
+      }
       results.add(result);
       valueBytes += result.computeValueBytes();
     }
@@ -40,6 +45,17 @@ public final class ReadServer {
         message,
         MessageType.READ_REPLY,
         new ReadReply(query.readId(), query.indexes(), results));
+  }
+
+  /** Answers a query whose keys are {@link WindowSubsets}. */
+  public static void answerWindowQuery(
+      Outbox outbox, Message message, BiFunction<byte[], ReadBudget, ReadResult> subsetReader) {
+    ReadBudget budget = outbox.getReadBudget();
+    answerQuery(
+        outbox,
+        message,
+        subset ->
+            budget.permitsMerge() ? subsetReader.apply(subset, budget) : ReadResult.UNAVAILABLE);
   }
 
   private static void sendReply(Outbox outbox, Message request, MessageType type, Payload reply) {

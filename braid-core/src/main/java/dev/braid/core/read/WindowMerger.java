@@ -1,19 +1,27 @@
 package dev.braid.core.read;
 
+import dev.braid.base.runtime.Diagnosis;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.plan.RowLayout;
 import dev.braid.state.table.Blobs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the results of disjoint windows, whose blobs are accumulators. The merge is expired if one
  * of them is, and otherwise unavailable if one is, because an omitted window would lower it.
  */
 public final class WindowMerger {
+  /** Bounds the time of one merge, which its owner's event loop does not interrupt. */
+  private static final long MAX_PROCESSED_BYTES = 128 << 20;
+
   private final RowLayout layout;
   private final long[] words;
   private final byte[][] blobs;
   private long completeThroughMillis = Long.MAX_VALUE;
   private boolean hasExpiredWindow;
   private boolean hasUnavailableWindow;
+  private long processedBytes;
+  private @Nullable String failure;
 
   public WindowMerger(RowLayout layout) {
     this.layout = layout;
@@ -32,10 +40,40 @@ public final class WindowMerger {
   }
 
   public void addRow(long[] rowWords, byte[][] rowBlobs) {
-    if (rowWords[RowLayout.VERSION] > 0 && !hasExpiredWindow && !hasUnavailableWindow) {
-      layout.merge(words, 0, rowWords, 0);
-      layout.mergeBlobs(blobs, rowBlobs, 0);
+    if (rowWords[RowLayout.VERSION] == 0
+        || hasExpiredWindow
+        || hasUnavailableWindow
+        || failure != null) {
+      return;
     }
+    processedBytes += (long) Long.BYTES * words.length;
+    for (int index = 0; index < blobs.length; index++) {
+      if (blobs[index] != null && rowBlobs[index] != null) {
+        processedBytes += blobs[index].length + rowBlobs[index].length;
+      }
+    }
+    if (processedBytes > MAX_PROCESSED_BYTES) {
+      failure =
+          "the merge would process more than %d bytes of accumulators; choose a lower last"
+              .formatted(MAX_PROCESSED_BYTES);
+      return;
+    }
+    layout.merge(words, 0, rowWords, 0);
+    try {
+      layout.mergeBlobs(blobs, rowBlobs, 0);
+    } catch (PermanentFailureException exception) {
+      // A user-defined merge of windows must fail the read, and not the owner.
+      if (exception.getDiagnosis().kind() == Diagnosis.Kind.FUNCTION_FAILED) {
+        failure = String.valueOf(exception.getMessage());
+      } else {
+        hasUnavailableWindow = true;
+      }
+    }
+  }
+
+  /** Returns the size of the inputs of all merges so far. */
+  public long getProcessedBytes() {
+    return processedBytes;
   }
 
   public void limitCompleteThrough(long millis) {
@@ -46,6 +84,9 @@ public final class WindowMerger {
   public ReadResult buildResult() {
     if (hasExpiredWindow || hasUnavailableWindow) {
       return hasExpiredWindow ? ReadResult.EXPIRED : ReadResult.UNAVAILABLE;
+    }
+    if (failure != null) {
+      return ReadResult.ofMergeFailure(failure);
     }
     return words[RowLayout.VERSION] == 0
         ? ReadResult.ofAbsent(completeThroughMillis)

@@ -33,7 +33,7 @@ public final class WindowKey {
    * Returns the length of what precedes the start, which all windows of one group have in common.
    */
   public static int findPrefixLength(byte[] key, int offset, int length) {
-    int prefixLength = key[offset + length - 1] == ']' ? length : 0;
+    int prefixLength = length > 0 && key[offset + length - 1] == ']' ? length : 0;
     while (prefixLength > 0 && key[offset + prefixLength - 1] != ',') {
       prefixLength--;
     }

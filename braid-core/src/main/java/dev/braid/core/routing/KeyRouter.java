@@ -7,6 +7,8 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.record.WindowKey;
 import dev.braid.state.table.DistributedKey;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -33,12 +35,13 @@ public final class KeyRouter {
 
   public TaskId getOwner(int view, byte[] key) {
     return parallelism.findCurrentOwner(
-        new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(key, 0, key.length)));
+        new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(view, key, 0, key.length)));
   }
 
   /** During a rescale, returns the index of the child, even if its parent still has the key. */
-  public int getOwnerIndex(byte[] key, int offset, int length) {
-    return computeRoutingHash(key, offset, length) % parallelism.aggregateCount();
+  public int getOwnerIndex(int view, byte[] key, int offset, int length) {
+    return computeRoutingHash(plan.views().get(view), key, offset, length)
+        % parallelism.aggregateCount();
   }
 
   /** Returns the index of the owner's ancestor among the job's original aggregate tasks. */
@@ -56,8 +59,10 @@ public final class KeyRouter {
   }
 
   /** Returns the non-negative hash that selects a key's owner and its result partition. */
-  public static int computeRoutingHash(byte[] key, int offset, int length) {
-    int hash = Murmur2.hashKey(key, offset, length);
+  public static int computeRoutingHash(ViewPlan view, byte[] key, int offset, int length) {
+    int hashedLength =
+        view.colocatesWindows() ? WindowKey.findPrefixLength(key, offset, length) : length;
+    int hash = Murmur2.hashKey(key, offset, hashedLength);
     return DistributedKey.hasHeader(key, offset, length)
         ? (hashPrefix(key, offset, length) + hash % DistributedKey.getBucketCount(key, offset))
             & Integer.MAX_VALUE
@@ -105,7 +110,8 @@ public final class KeyRouter {
   }
 
   public int getResultPartition(int sink, byte[] key, int offset, int length) {
-    return computeRoutingHash(key, offset, length) % countResultPartitions(sink);
+    ViewPlan view = plan.views().get(plan.sinks().get(sink).view());
+    return computeRoutingHash(view, key, offset, length) % countResultPartitions(sink);
   }
 
   public TaskId getSinkTask(int sink, byte[] key) {

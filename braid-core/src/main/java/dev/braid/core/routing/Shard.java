@@ -6,6 +6,7 @@ import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.state.KeyFilter;
 
 /**
@@ -13,7 +14,7 @@ import dev.braid.state.KeyFilter;
  * shard throughout an epoch. A parent and its first child differ only in the modulus, so each
  * message that concerns all keys of an owner states it (R16).
  */
-public record Shard(int index, int modulus) implements KeyFilter {
+public record Shard(int index, int modulus) {
 
   public static Shard ofOwner(Parallelism parallelism, TaskId owner) {
     return new Shard(owner.index(), parallelism.getModulus(owner));
@@ -47,9 +48,10 @@ public record Shard(int index, int modulus) implements KeyFilter {
     return fields.toByteArray();
   }
 
-  @Override
-  public boolean containsKey(byte[] key, int offset, int length) {
-    return KeyRouter.computeRoutingHash(key, offset, length) % modulus == index;
+  /** Returns the filter that accepts this shard's keys of {@code view}. */
+  public KeyFilter createKeyFilter(ViewPlan view) {
+    return (key, offset, length) ->
+        KeyRouter.computeRoutingHash(view, key, offset, length) % modulus == index;
   }
 
   public boolean containsShard(Shard other) {

@@ -173,7 +173,7 @@ final class Combiner {
     byte[] key = group.getKeyArray();
     int offset = group.getKeyOffset(index);
     int length = group.getKeyLength(index);
-    int owner = router.getOwnerIndex(key, offset, length);
+    int owner = router.getOwnerIndex(view, key, offset, length);
     int sizeBytes = 0;
     for (int candidate = NO_CANDIDATE; candidate < fanOut; candidate++) {
       long hash = group.hashes[index] + computeHashOffset(candidate);
@@ -211,7 +211,7 @@ final class Combiner {
   private int routeNewRow(DeltaGroup group, int index, int candidate) {
     int row = nextRows.size();
     int length = group.getKeyLength(index);
-    int owner = router.getOwnerIndex(group.getKeyArray(), group.getKeyOffset(index), length);
+    int owner = router.getOwnerIndex(view, group.getKeyArray(), group.getKeyOffset(index), length);
     boolean isHot = rowHashes[index] != group.hashes[index];
     linkNextRow(isHot ? findCandidate(owner, candidate) : firstOwner + owner);
     if (isHot) {
@@ -287,7 +287,7 @@ final class Combiner {
 
   private void writeWindow(
       int unusedView, byte[] key, int offset, int length, long[] delta, byte[][] blobs) {
-    linkNextRow(firstOwner + router.getOwnerIndex(key, offset, length));
+    linkNextRow(firstOwner + router.getOwnerIndex(view, key, offset, length));
     entryStarts.add(entries.size());
     EntryCodec.writeEntry(entries, key, offset, length, delta, 0, layout, blobs);
   }

@@ -41,7 +41,7 @@ class ChangeLogTest {
 
     IntStream.range(0, 5000)
         .mapToObj(index -> ("key-" + index).getBytes(UTF_8))
-        .filter(key -> router.getOwnerIndex(key, 0, key.length) == 1)
+        .filter(key -> router.getOwnerIndex(0, key, 0, key.length) == 1)
         .forEach(key -> log.recordChange(key, 0, key.length));
 
     assertThat(log.hasAllChangesAfter(0, initialStamp)).isTrue();
@@ -49,6 +49,6 @@ class ChangeLogTest {
   }
 
   private ChangeLog createLog(int epoch) {
-    return new ChangeLog(epoch, TaskSettings.DEFAULT, router, random, StoredChangeLog.EMPTY);
+    return new ChangeLog(epoch, TaskSettings.DEFAULT, router, 0, random, StoredChangeLog.EMPTY);
   }
 }

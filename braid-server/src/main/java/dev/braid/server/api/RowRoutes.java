@@ -363,7 +363,7 @@ final class RowRoutes {
       case ABSENT -> ABSENT;
       case EXPIRED -> EXPIRED;
       case ERASED -> ERASED;
-      case UNAVAILABLE -> UNAVAILABLE;
+      case UNAVAILABLE, MERGE_FAILED -> UNAVAILABLE;
       case OK -> {
         ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
         codec.writeRow(key, result, json);
@@ -378,8 +378,10 @@ final class RowRoutes {
       case ERASED -> ERASED;
       case EXPIRED ->
           Response.ofError(HttpResponseStatus.GONE, "a window of the range has expired");
-      case UNAVAILABLE ->
-          HttpException.ofUnavailable("a window of the range is recovering").getResponse();
+      case UNAVAILABLE, MERGE_FAILED ->
+          HttpException.ofUnavailable(
+                  "a window of the range is recovering, or its owner is overloaded with reads")
+              .getResponse();
       case OK, ABSENT -> {
         ByteWriter json = new ByteWriter(EXPECTED_ROW_BYTES);
         ViewCodec.writeRaw("{" + range.formatBounds(), json);

@@ -139,7 +139,7 @@ final class ViewCodec {
       case ABSENT -> writeRaw(ABSENT, json);
       case EXPIRED -> writeRaw(EXPIRED, json);
       case ERASED -> writeRaw(ERASED, json);
-      case UNAVAILABLE -> writeRaw(UNAVAILABLE, json);
+      case UNAVAILABLE, MERGE_FAILED -> writeRaw(UNAVAILABLE, json);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.job.HotKeyPolicy;
@@ -20,6 +21,7 @@ import dev.braid.core.record.WindowKey;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
+import dev.braid.sql.StoredView;
 import dev.braid.state.table.Blobs;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,13 +40,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MergedReadTest {
   private static final String SQL =
       """
-      CREATE SOURCE events (ts TIMESTAMP, shop VARCHAR) WITH (bootstrap_servers = 'k:1', topic = 'in');
+      CREATE SOURCE events (ts TIMESTAMP, shop VARCHAR, item VARCHAR) WITH (bootstrap_servers = 'k:1', topic = 'in');
       CREATE MATERIALIZED VIEW shops AS
       SELECT shop, window_start, window_end, window_end - INTERVAL '1' SECOND AS last_second,
         window_start + INTERVAL '5' SECOND AS second_start, COUNT(*) AS n
       FROM TUMBLE(events, ts, INTERVAL '5' SECOND) GROUP BY shop, window_start, window_end;
       CREATE MATERIALIZED VIEW totals AS SELECT COUNT(*) AS n
       FROM TUMBLE(events, ts, INTERVAL '5' SECOND) GROUP BY window_start;
+      CREATE MATERIALIZED VIEW items DISTRIBUTED BY (shop) AS SELECT COUNT(*) AS n
+      FROM TUMBLE(events, ts, INTERVAL '5' SECOND) GROUP BY shop, item, window_start;
       """;
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
   private static final long REPLY_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
@@ -62,6 +68,7 @@ class MergedReadTest {
   private final List<String> windowKeys = new ArrayList<>();
   private long nowNanos;
   private int sliceCount;
+  private int subsetCount;
 
   private final Clock clock =
       new Clock() {
@@ -95,6 +102,63 @@ class MergedReadTest {
     readBatch(1, "[[]]", range, key -> createRow(1, 1));
     assertThat(windowKeys)
         .containsExactlyInAnyOrderElementsOf(starts.stream().map(String::valueOf).toList());
+  }
+
+  /** Separate answers, even of one owner, could have a later event without an earlier one (P5). */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"0|[\"a\"]", "1|[[]]", "2|[[\"a\",\"b\"]]"})
+  void allWindowsOfAKeyAreInOneAnswer(int viewIndex, String keys) {
+    String reply = readBatch(viewIndex, keys, "\"last\":10000", key -> createRow(1, 1));
+
+    assertThat(reply).contains("\"n\":10000,");
+    assertThat(subsetCount).isOne();
+  }
+
+  /** These values are part of the stored format. */
+  @Test
+  void onlyNewViewsRouteWithoutTheWindow() {
+    byte[] key = "[\"a\",5000]".getBytes(UTF_8);
+    ViewPlan view = plan.views().get(0);
+    ViewPlan storedView = view.withLanguageVersion(ViewPlan.V4_RULES_LANGUAGE_VERSION);
+
+    assertThat(KeyRouter.computeRoutingHash(view, key, 0, key.length))
+        .isEqualTo(Utils.toPositive(Utils.murmur2("[\"a\",".getBytes(UTF_8))));
+    assertThat(KeyRouter.computeRoutingHash(storedView, key, 0, key.length))
+        .isEqualTo(Utils.toPositive(Utils.murmur2(key)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 2, spreads the windows of a key over 2 owners",
+    "0, 1, 2, window_start plus the size in column last_second",
+    "1, 1, 2,",
+    "0, 2, 1,"
+  })
+  void storedViewIsMergedOnlyWhereThatIsExact(
+      int viewIndex, int ownerCount, int windowCount, @Nullable String expectedCause)
+      throws JobFileException {
+    List<ViewPlan> storedViews =
+        plan.views().stream()
+            .map(view -> view.withLanguageVersion(ViewPlan.V4_RULES_LANGUAGE_VERSION))
+            .toList();
+    JobPlan storedPlan =
+        JobCompiler.compileJob(
+            SQL, Map.of(), null, StoredView.listViews(storedViews, plan.source()));
+    JobTopology storedJob =
+        job.withPlan(storedPlan).withParallelism(Parallelism.ofAggregateCount(ownerCount));
+    WindowRange range =
+        WindowRange.parseRange(storedPlan.views().get(viewIndex), "" + windowCount, null, 0);
+
+    Throwable refusal =
+        catchThrowable(() -> new MergedRead(storedJob, viewIndex, range, List.of(), clock));
+
+    if (expectedCause == null) {
+      assertThat(refusal).isNull();
+    } else {
+      assertThat(refusal).hasMessageContainingAll(expectedCause, "under a new name");
+    }
   }
 
   @Test
@@ -143,7 +207,7 @@ class MergedReadTest {
                         .mapToObj(window -> "[\"%d\",%d]".formatted(key, 5_000 * window))
                         .anyMatch(text -> router.getOwner(0, text.getBytes(UTF_8)).index() == 7))
             .count();
-    assertThat(affectedCount).isBetween(1_000L, 3_000L);
+    assertThat(affectedCount).isBetween(20L, 60L);
     assertThat(countMatches(reply, "\"unavailable\"")).isEqualTo(affectedCount);
     assertThat(countMatches(reply, "\"n\":60,")).isEqualTo(10_000 - affectedCount);
     assertThat(sliceCount).isGreaterThan(10);
@@ -207,15 +271,18 @@ class MergedReadTest {
       long timeoutNanos,
       Function<byte[], ReadResult> keyReader) {
     sliceCount++;
+    subsetCount += subsets.size();
     List<ReadResult> results = new ArrayList<>();
     for (byte[] subset : subsets) {
       WindowMerger merger = new WindowMerger(view.layout());
+      int viewIndex = plan.views().indexOf(view);
+      int ownerIndex = router.getOwner(viewIndex, WindowSubsets.readOldestKey(subset)).index();
       long previousStartMillis = Long.MIN_VALUE;
       for (byte[] key : WindowSubsets.listKeys(subset, view)) {
         long startMillis = WindowKey.parseStart(key, 0, key.length);
         assertThat(startMillis).isGreaterThan(previousStartMillis);
         previousStartMillis = startMillis;
-        assertThat(router.getOwner(0, key).index()).isEqualTo(WindowSubsets.readOwnerIndex(subset));
+        assertThat(router.getOwner(viewIndex, key).index()).isEqualTo(ownerIndex);
         windowKeys.add(new String(key, UTF_8));
         merger.addResult(keyReader.apply(key));
       }

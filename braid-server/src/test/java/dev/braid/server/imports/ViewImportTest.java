@@ -323,7 +323,7 @@ class ViewImportTest {
               assertThat(
                       new KeyRouter(job)
                           .getOwnerIndex(
-                              entry.getArray(), entry.getKeyOffset(), entry.getKeyLength()))
+                              0, entry.getArray(), entry.getKeyOffset(), entry.getKeyLength()))
                   .isEqualTo(owner.index());
               hashes.add(entry.hashKey());
               rows.add(formatRow(plan, entry));

@@ -157,7 +157,9 @@ final class ExportClient {
               return hash >= request.fromHash()
                   && RowPage.isBefore(hash, endHash)
                   && key.getView() == owner.stage()
-                  && shard.containsKey(bytes, 0, bytes.length);
+                  && shard
+                      .createKeyFilter(simulation.getTopology().plan().views().get(owner.stage()))
+                      .containsKey(bytes, 0, bytes.length);
             })
         .toList();
   }

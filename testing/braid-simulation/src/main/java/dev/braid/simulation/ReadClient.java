@@ -76,7 +76,7 @@ public final class ReadClient {
             switch (result.status()) {
               case OK -> job.decodeResult(keys.get(index), result);
               case ERASED -> DecodedRow.ERASED;
-              case ABSENT, EXPIRED, UNAVAILABLE -> NO_ROW;
+              case ABSENT, EXPIRED, MERGE_FAILED, UNAVAILABLE -> NO_ROW;
             };
         Observation.Read read =
             new Observation.Read(

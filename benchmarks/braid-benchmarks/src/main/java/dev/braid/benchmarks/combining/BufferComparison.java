@@ -83,7 +83,7 @@ final class BufferComparison {
           if (isLogged) {
             entry.clear();
             EntryCodec.writeEntry(entry, key, offset, length, delta, 0, delta.length, blobs);
-            int ownerIndex = router.getOwnerIndex(key, offset, length);
+            int ownerIndex = router.getOwnerIndex(view, key, offset, length);
             log.writeVarLong(view == 0 ? 1 : 0);
             log.writeVarLong(
                 receivers.getReceiver(new TaskId(TaskKind.AGGREGATE, view, ownerIndex)));
