@@ -90,7 +90,7 @@ final class AppendedAggregates {
       return job;
     }
     // The earlier rules of all records depend on the types of the source's columns.
-    if (job.selectGroup(group).plan().selectRules(InputRules.V2) != InputRules.V4) {
+    if (!job.selectGroup(group).plan().selectRules(InputRules.V2).isAtLeast(InputRules.V4)) {
       throw createRefusal(
           job,
           "view '%s' is from a release before 0.5.0, so it cannot read new source columns"

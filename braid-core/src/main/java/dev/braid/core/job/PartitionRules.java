@@ -24,6 +24,9 @@ public record PartitionRules(
     TaskId source = TaskId.ofSource(partition);
     PartitionRules rules = topology.ruleSwitches().getRules(source);
     AggregateStarts aggregates = AggregateStarts.of(topology, partition);
+    if (topology.plan().hasUnlimitedUnnest()) {
+      return new PartitionRules(rules.switchOffset, InputRules.V2, InputRules.V5, 0, aggregates);
+    }
     // No job with a timestamp unit was created under V1.
     if (!topology.plan().appliesUnitToCompactDates()) {
       return new PartitionRules(

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * @param offsets the {@link PartitionRules#switchOffset} of each such source, by {@link
  *     TaskId#pack}. Any other source applies the current rules to all offsets.
  * @param formerOffsets the {@link PartitionRules#formerSwitchOffset} of each source that switches
- *     to {@link InputRules#V3_1}
+ *     to {@link InputRules#V3_1} or {@link InputRules#V5}
  * @param aggregateSwitches in the order of their updates
  */
 public record RuleSwitches(
@@ -50,7 +50,9 @@ public record RuleSwitches(
     return new RuleSwitches(offsets);
   }
 
-  /** Only {@link PartitionRules#of} also knows whether the source's switch is that to V3_1. */
+  /**
+   * Only {@link PartitionRules#of} also knows whether the source's switch is that to V3_1 or V5.
+   */
   public PartitionRules getRules(TaskId source) {
     return new PartitionRules(
         offsets.getOrDefault(source.pack(), 0L),
@@ -61,8 +63,8 @@ public record RuleSwitches(
   }
 
   /**
-   * Returns {@code job} with pending switches for the groups that need V3_1 and have none yet. A
-   * switch to V3 that an earlier release has stored becomes the former one.
+   * Returns {@code job} with pending switches for the groups that need V3_1 or V5 and have none
+   * yet. A switch to V3 that an earlier release has stored becomes the former one.
    */
   public static JobTopology addCompactDateSwitches(JobTopology job) {
     Map<Integer, Long> offsets = new TreeMap<>(job.ruleSwitches().offsets);
@@ -70,7 +72,8 @@ public record RuleSwitches(
     for (int group = 0; group < job.countGroups(); group++) {
       JobPlan plan = job.selectGroup(group).plan();
       int firstSource = TaskId.ofSource(group, 0).pack();
-      if (!plan.appliesUnitToCompactDates() || formerOffsets.containsKey(firstSource)) {
+      if (!(plan.appliesUnitToCompactDates() || plan.hasUnlimitedUnnest())
+          || formerOffsets.containsKey(firstSource)) {
         continue;
       }
       // A partition that was added after the switch to V3 has no entry, and has had V3 throughout.

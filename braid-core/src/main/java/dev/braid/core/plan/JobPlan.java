@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a job computes, independent of its parallelism and placement.
@@ -125,7 +126,14 @@ public record JobPlan(
     return source.timestampUnit() != null
         && !source.strictTypes()
         && source.columns().stream().anyMatch(column -> column.type() == ColumnType.TIMESTAMP)
-        && selectRules(InputRules.V2) != InputRules.V4;
+        && !selectRules(InputRules.V2).isAtLeast(InputRules.V4);
+  }
+
+  /** Returns whether the plan has an UNNEST, whose work the rules before V5 do not limit. */
+  public boolean hasUnlimitedUnnest() {
+    return selectRules(InputRules.V2) == InputRules.V4
+        && Stream.concat(views.stream(), checkedViews.stream())
+            .anyMatch(view -> !view.unnests().isEmpty());
   }
 
   /** Returns whether a string such as "20270106122000" is a date in spite of a stated unit. */

@@ -57,6 +57,9 @@ public record ViewPlan(
    */
   public static final int EXACT_MERGE_LANGUAGE_VERSION = 6;
 
+  /** From this language version on, a view applies {@link InputRules#V5} to all records. */
+  public static final int V5_RULES_LANGUAGE_VERSION = 6;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
@@ -246,6 +249,9 @@ public record ViewPlan(
    * Returns the rules of conversions in outputs. A switch would change rows without a new version.
    */
   public InputRules selectOutputRules() {
+    if (languageVersion >= V5_RULES_LANGUAGE_VERSION) {
+      return InputRules.V5;
+    }
     if (languageVersion >= V4_RULES_LANGUAGE_VERSION) {
       return InputRules.V4;
     }

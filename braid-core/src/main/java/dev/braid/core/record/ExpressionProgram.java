@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class ExpressionProgram {
 
   private final List<ExpressionProgram> innerPrograms = new ArrayList<>(0);
   private final @Nullable Enclosure enclosure;
+  private final WorkLimit workLimit = new WorkLimit();
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -121,6 +123,11 @@ final class ExpressionProgram {
     return !failedNodes.isEmpty();
   }
 
+  /** An inner program needs this call before each record's first row. */
+  void resetWorkLimit() {
+    workLimit.startRecord();
+  }
+
   void collectEpochCounts(String scope, EpochUnitCheck check) {
     for (int index = 0; index < epochReaders.size(); index++) {
       check.addCounts(
@@ -168,14 +175,26 @@ final class ExpressionProgram {
     } else if (!(expression instanceof Expression.NullLiteral)) {
       Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
       computedValues.add(node.value);
-      addStep(compileStep(expression, values, node));
+      addStep(
+          compileStep(expression, values, node),
+          WorkLimit.createEstimator(expression, values),
+          () -> failNode(node, WorkLimit.FAILURE));
     }
     return node;
   }
 
-  private void addStep(Runnable step) {
+  private void failNode(Node node, String failure) {
+    node.value.isNull = true;
+    node.value.failure = failure;
+    failedNodes.add(node);
+  }
+
+  private void addStep(Runnable step, @Nullable LongSupplier workBytes, Runnable onExceeded) {
     steps = ObjectArrays.grow(steps, stepCount + 1);
-    steps[stepCount++] = step;
+    steps[stepCount++] =
+        workBytes != null && enclosure != null && rules.isAtLeast(InputRules.V5)
+            ? workLimit.limitStep(step, workBytes, onExceeded)
+            : step;
   }
 
   /** All columns of one element share the step that decodes it. */
@@ -194,6 +213,11 @@ final class ExpressionProgram {
             if (decoder.getColumns().hasInvalidValue()) {
               failedNodes.add(node);
             }
+          },
+          () -> array.measureElement(subscript.isNull ? 0 : subscript.number),
+          () -> {
+            decoder.getColumns().setAllFailed(WorkLimit.FAILURE);
+            failedNodes.add(node);
           });
     }
     return node;
@@ -274,9 +298,7 @@ final class ExpressionProgram {
       }
       String failure = operator.computeResult();
       if (failure != null) {
-        node.value.isNull = true;
-        node.value.failure = failure;
-        failedNodes.add(node);
+        failNode(node, failure);
       }
     };
   }

@@ -83,7 +83,7 @@ final class JsonArray {
   /** Sets the values of {@code decoder}. Returns null, or why the element invalidates the array. */
   @Nullable String decodeElement(long subscript, ElementDecoder decoder) {
     Value value = field.value;
-    if (value.isNull || subscript < 1 || subscript > value.number) {
+    if (!hasElement(subscript)) {
       decoder.setAbsent();
       return null;
     }
@@ -102,6 +102,16 @@ final class JsonArray {
         bounds.getInt(index),
         bounds.getInt(index + 1),
         field.getJsonType() == JsonType.CONNECT_ARRAY ? elementSchema : null);
+  }
+
+  /** Returns the bytes that {@link #decodeElement} scans. */
+  int measureElement(long subscript) {
+    int index = 2 * (int) (subscript - 1);
+    return hasElement(subscript) ? bounds.getInt(index + 1) - bounds.getInt(index) : 0;
+  }
+
+  private boolean hasElement(long subscript) {
+    return !field.value.isNull && subscript >= 1 && subscript <= field.value.number;
   }
 
   void clearValues() {

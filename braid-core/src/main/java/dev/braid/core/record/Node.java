@@ -22,6 +22,7 @@ final class Node {
     this.operands = operands;
     this.canFail =
         expression instanceof Expression.ColumnReference
+            || expression instanceof Expression.Ordinal
             || expression instanceof Expression.Call
             || expression instanceof Expression.UserCall
             || expression instanceof Expression.AtTimeZone
@@ -34,7 +35,11 @@ final class Node {
       return null;
     }
     if (expression instanceof Expression.TryCast) {
-      return operands[1].findFailure();
+      String reason = operands[1].findFailure();
+      // Beyond the work limit, it is unknown whether the cast would have failed.
+      return reason == null && value.isNull && WorkLimit.FAILURE.equals(operands[0].findFailure())
+          ? WorkLimit.FAILURE
+          : reason;
     }
     if (expression instanceof Expression.Case) {
       return findCaseFailure();

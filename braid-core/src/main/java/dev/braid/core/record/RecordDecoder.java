@@ -192,6 +192,14 @@ final class RecordDecoder {
     }
   }
 
+  void setAllFailed(String failure) {
+    for (Field field : fields) {
+      field.value.isNull = true;
+      field.value.failure = failure;
+    }
+    hasInvalidValue = true;
+  }
+
   void collectEpochCounts(EpochUnitCheck check) {
     for (Field field : fields) {
       check.addCounts("column " + field.column.name(), field.epochReader);

@@ -95,8 +95,8 @@ public final class RecordEvaluator {
   }
 
   /**
-   * Emits the record's deltas in the order of the views. No content of {@code value} causes an
-   * exception, unless a user-defined function throws an {@link Error}.
+   * Emits the record's deltas, in the order of the views unless an UNNEST has many rows. No content
+   * of {@code value} causes an exception, unless a user-defined function throws an {@link Error}.
    *
    * @return null, or the reason why the first of {@link #getRejectingViews} has rejected the
    *     record. Those views got no delta.
@@ -150,6 +150,11 @@ public final class RecordEvaluator {
     unnestedViews.releaseArrays();
   }
 
+  /** Returns whether one small record can take as long as thousands of others. */
+  public boolean hasUnnest() {
+    return hasUnnest;
+  }
+
   /** Adds the epoch numbers of all records so far. {@code scope} names the plan in a message. */
   public void collectEpochCounts(String scope, EpochUnitCheck check) {
     decoder.collectEpochCounts(check);
@@ -193,6 +198,7 @@ public final class RecordEvaluator {
         emitDeltas(index, deltas);
       }
     }
+    unnestedViews.emitUnbufferedDeltas(hasFailure);
     return reason;
   }
 

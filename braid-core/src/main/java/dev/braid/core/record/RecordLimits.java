@@ -19,6 +19,9 @@ public final class RecordLimits {
   /** The limit on the elements of a declared array, and on the rows of one UNNEST in a record. */
   public static final int MAX_ARRAY_LENGTH = 10_000;
 
+  /** The limit on the bytes that one expression reads for one record, in all rows of an UNNEST. */
+  public static final int MAX_EXPRESSION_WORK_BYTES = 64 << 20;
+
   /** The limit on one record's deltas for one view. They share a frame, which must fit a packet. */
   public static final int MAX_DELTA_BYTES = 1 << 20;
 

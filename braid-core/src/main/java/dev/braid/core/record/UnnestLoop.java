@@ -26,8 +26,9 @@ final class UnnestLoop {
     }
   }
 
-  UnnestedView addView(int viewIndex, ViewPlan plan) {
-    UnnestedView view = new UnnestedView(viewIndex, plan, levels[levels.length - 1].program);
+  UnnestedView addView(int viewIndex, ViewPlan plan, int maxBufferBytes) {
+    UnnestedView view =
+        new UnnestedView(viewIndex, plan, levels[levels.length - 1].program, maxBufferBytes);
     views = Arrays.copyOf(views, views.length + 1);
     views[views.length - 1] = view;
     return view;
@@ -37,9 +38,26 @@ final class UnnestLoop {
    * Runs after the record's own program. {@code hasFailure} is true if a value of it has failed.
    */
   void expandRecord(boolean hasFailure) {
-    Arrays.fill(rowCounts, 0);
     for (UnnestedView view : views) {
       view.startRecord();
+    }
+    expandLevels(hasFailure);
+  }
+
+  /** Produces the rows again, for the accepting views whose buffers could not hold them. */
+  void emitUnbufferedDeltas(boolean hasFailure) {
+    for (UnnestedView view : views) {
+      view.startSecondPass();
+    }
+    if (needsRows()) {
+      expandLevels(hasFailure);
+    }
+  }
+
+  private void expandLevels(boolean hasFailure) {
+    Arrays.fill(rowCounts, 0);
+    for (Level level : levels) {
+      level.program.resetWorkLimit();
     }
     expandLevel(0, hasFailure);
   }

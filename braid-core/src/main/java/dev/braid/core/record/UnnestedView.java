@@ -19,13 +19,16 @@ final class UnnestedView {
   private boolean needsRows;
   private @Nullable String rejection;
 
-  UnnestedView(int viewIndex, ViewPlan view, ExpressionProgram program) {
+  /** Takes the rows of a second pass, which follows if {@link #buffer} could not hold them. */
+  private @Nullable DeltaConsumer secondPassDeltas;
+
+  UnnestedView(int viewIndex, ViewPlan view, ExpressionProgram program, int maxBufferBytes) {
     reasonPrefix = "in view " + view.name() + ": ";
     windowCount = view.window() == null ? 1 : view.window().countWindowsPerEvent();
     delta = new DeltaEvaluator(view, program);
     evaluator = new ViewEvaluator(viewIndex, view, program, delta);
     failureCheck = new FailureCheck(view, program);
-    buffer = new DeltaBuffer(view);
+    buffer = new DeltaBuffer(view, maxBufferBytes);
     recordConditions =
         Expression.streamConjuncts(view.filter())
             .filter(
@@ -38,10 +41,18 @@ final class UnnestedView {
   void startRecord() {
     buffer.clearDeltas();
     rejection = null;
+    secondPassDeltas = null;
     needsRows = true;
     for (Node condition : recordConditions) {
       needsRows &= condition.value.isTrue() || condition.findFailure() != null;
     }
+  }
+
+  /**
+   * Selects this view for a second pass over the record if {@link #emitDeltas} has asked for one.
+   */
+  void startSecondPass() {
+    needsRows = secondPassDeltas != null;
   }
 
   boolean needsRows() {
@@ -62,6 +73,10 @@ final class UnnestedView {
       return;
     }
     delta.evaluateDelta();
+    if (secondPassDeltas != null) {
+      evaluator.emitDelta(secondPassDeltas);
+      return;
+    }
     evaluator.emitDelta(buffer);
     if (buffer.getDeltaCount() > 1
         && buffer.getSizeBytes() * windowCount > RecordLimits.MAX_DELTA_BYTES) {
@@ -83,8 +98,13 @@ final class UnnestedView {
     return rejection;
   }
 
+  /** Emits the deltas now if the buffer has them, and otherwise in the second pass. */
   void emitDeltas(DeltaConsumer deltas) {
-    buffer.emitDeltas(evaluator, deltas);
+    if (buffer.hasAllDeltas()) {
+      buffer.emitDeltas(evaluator, deltas);
+    } else {
+      secondPassDeltas = deltas;
+    }
   }
 
   void releaseArrays() {

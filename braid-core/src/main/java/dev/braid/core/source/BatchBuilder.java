@@ -286,7 +286,10 @@ final class BatchBuilder implements DeltaConsumer {
     int index = fromIndex;
     try {
       for (; index < toIndex && sizeBytes < maxBatchBytes; index++) {
-        if ((index - fromIndex + 1) % RECORDS_PER_DEADLINE_CHECK == 0 && isOverdue.getAsBoolean()) {
+        boolean checksDeadline =
+            (index - fromIndex + 1) % RECORDS_PER_DEADLINE_CHECK == 0
+                || (evaluator.hasUnnest() && index > fromIndex);
+        if (checksDeadline && isOverdue.getAsBoolean()) {
           break;
         }
         maxRecordBytes = Math.max(maxRecordBytes, records.valueLengths()[index]);

@@ -8,8 +8,13 @@ import dev.braid.core.job.HotKeyPolicy;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
+import dev.braid.core.job.PartitionRules;
+import dev.braid.core.job.RuleSwitches;
+import dev.braid.core.job.SwitchProposal;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.KeyColumn;
 import dev.braid.core.plan.RowLayout;
@@ -44,6 +49,27 @@ class UnnestBatchTest {
 
     assertThat(builder.getPosition()).isEqualTo(1);
     assertThat(builder.finishBatch()).usingRecursiveComparison().isEqualTo(unlimited.finishBatch());
+  }
+
+  @Test
+  void overdueStepEndsAfterOneRecord() {
+    builder.addRecords(createBlock(index -> "tag"), BLOCK_SIZE, () -> true);
+
+    assertThat(builder.getPosition()).isEqualTo(1);
+  }
+
+  @Test
+  void storedViewSwitchesToTheWorkLimit() {
+    JobTopology opened = RuleSwitches.addCompactDateSwitches(topology);
+    SwitchProposal proposal =
+        new SwitchProposal(1, TaskId.ofSource(0), 1, 100, SwitchProposal.INPUT_RULES);
+    JobTopology switched =
+        opened.withRuleSwitches(opened.ruleSwitches().withSwitches(List.of(proposal)));
+    PartitionRules rules = PartitionRules.of(RuleSwitches.addCompactDateSwitches(switched), 0);
+
+    assertThat(PartitionRules.of(opened, 0).isSwitchPending()).isTrue();
+    assertThat(topology.plan().selectRules(rules.getRules(99))).isEqualTo(InputRules.V4);
+    assertThat(topology.plan().selectRules(rules.getRules(100))).isEqualTo(InputRules.V5);
   }
 
   @ParameterizedTest
