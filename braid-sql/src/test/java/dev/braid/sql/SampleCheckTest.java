@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,14 +63,58 @@ class SampleCheckTest {
     for (SampleCheck check : List.of(detected, stated)) {
       List.of("{'t':1000000000}", "{'t':0}", "{'t':-1}")
           .forEach(record -> addRecord(check, record));
-      assertThat(check.findRefusal()).isEmpty();
+      assertThat(check.findRefusal(1_000_000_000_000L)).isEmpty();
       addRecord(check, "{'t':900000000}");
     }
 
-    assertThat(detected.findRefusal().orElseThrow()).contains(expectedSubject, "timestamp_unit");
-    assertThat(stated.findRefusal()).isEmpty();
+    assertThat(detected.findRefusal(1_000_000_000_000L).orElseThrow()).contains(expectedSubject, "timestamp_unit");
+    assertThat(stated.findRefusal(1_000_000_000_000L)).isEmpty();
     IntStream.range(0, 100).forEach(index -> addRecord(detected, "{'t':1000000000}"));
-    assertThat(detected.findRefusal()).isEmpty();
+    assertThat(detected.findRefusal(1_000_000_000_000L)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "auto, 1000000000, true",
+    "auto, 2027010612, true",
+    "auto, 1500000000, false",
+    "auto, 1850000000, false",
+    "auto, 1000000000000, false",
+    "seconds, 1000000000, false"
+  })
+  void detectedSecondsFarFromThePresentAreRefused(String unit, long time, boolean isRefused)
+      throws JobFileException {
+    String job =
+        """
+        CREATE SOURCE s (t TIMESTAMP) WITH (bootstrap_servers = 'h:1', topic = 't', timestamp_unit = '${unit}');
+        CREATE MATERIALIZED VIEW v AS SELECT MAX(t) FROM s GROUP BY 'all';
+        """;
+    SampleCheck check = new SampleCheck(JobCompiler.compileJob(job, Map.of("unit", unit)));
+    long nowMillis = Instant.parse("2027-01-06T00:00:00Z").toEpochMilli();
+
+    addRecord(check, "{'t':" + time + "}");
+    assertThat(check.findRefusal(nowMillis).isPresent()).isEqualTo(isRefused);
+    addRecord(check, "{'t':" + nowMillis / 1000 + "}");
+    assertThat(check.findRefusal(nowMillis)).isEmpty();
+  }
+
+  @Test
+  void fieldThatNoElementHasIsNamed() throws JobFileException {
+    String job =
+        """
+        CREATE SOURCE s (tags ARRAY<VARCHAR>, notes ARRAY<ROW<body VARCHAR>>,
+          lines ARRAY<ROW<item VARCHAR, qty BIGINT, parts ARRAY<ROW<id BIGINT>>>>)
+        WITH (bootstrap_servers = 'h:1', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT SUM(line.qty) FROM s, UNNEST(lines) AS line GROUP BY item;
+        """;
+    SampleCheck check = new SampleCheck(JobCompiler.compileJob(job, Map.of()));
+
+    addRecord(check, "{'tags':['a'],'notes':[],'lines':[{'quantity':1,'parts':[{'no':1}]}]}");
+    addRecord(check, "{'lines':[null,{'item':'a'}]}");
+
+    assertThat(check.listWarnings())
+        .containsExactly(
+            "none of 2 sampled records of topic 't' has a field for columns lines[].qty, lines[].parts[].id");
   }
 
   @Test

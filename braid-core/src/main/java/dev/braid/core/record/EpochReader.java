@@ -24,6 +24,8 @@ final class EpochReader {
   private long secondsCount;
 
   private long unknownUnitCount;
+  private long minSeconds = Long.MAX_VALUE;
+  private long maxSeconds = Long.MIN_VALUE;
 
   /**
    * Sets the number of {@code value} to epoch milliseconds. Returns null, or a description of the
@@ -37,6 +39,10 @@ final class EpochReader {
     TimestampUnit detectedUnit = EpochNumbers.detectUnit(number);
     if (detectedUnit != null && (statedUnit == null || statedUnit == detectedUnit)) {
       secondsCount += detectedUnit == TimestampUnit.SECONDS ? 1 : 0;
+      if (detectedUnit == TimestampUnit.SECONDS && statedUnit == null) {
+        minSeconds = Math.min(minSeconds, number);
+        maxSeconds = Math.max(maxSeconds, number);
+      }
       return convertUnit(value, detectedUnit);
     }
     if (resemblesDate(number, isString)) {
@@ -61,6 +67,14 @@ final class EpochReader {
 
   long getSecondsCount() {
     return secondsCount;
+  }
+
+  long getMinSeconds() {
+    return minSeconds;
+  }
+
+  long getMaxSeconds() {
+    return maxSeconds;
   }
 
   long getUnknownUnitCount() {

@@ -1,5 +1,8 @@
 package dev.braid.core.record;
 
+import java.time.ZoneOffset;
+import java.time.OffsetDateTime;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,10 +15,15 @@ public final class EpochUnitCheck {
   /** Fewer numbers of an unknown unit are outliers, which say nothing about the other numbers. */
   private static final int MAX_SECONDS_PER_UNKNOWN_NUMBER = 100;
 
-  private record Counts(long secondsCount, long unknownUnitCount) {
+  /** Replays of recorded data and times of bookings stay within these distances from the present. */
+  private static final int MAX_PAST_YEARS = 10;
+
+  private static final int MAX_FUTURE_YEARS = 3;
+
+  private record Counts(long secondsCount, long unknownUnitCount, long minSeconds, long maxSeconds) {
     Counts addCounts(Counts other) {
       return new Counts(
-          secondsCount + other.secondsCount, unknownUnitCount + other.unknownUnitCount);
+          secondsCount + other.secondsCount, unknownUnitCount + other.unknownUnitCount, Math.min(minSeconds, other.minSeconds), Math.max(maxSeconds, other.maxSeconds));
     }
   }
 
@@ -35,10 +43,26 @@ public final class EpochUnitCheck {
     return Optional.empty();
   }
 
+  /** Returns the reason to refuse the job, if all seconds of a column or a CAST are implausible. */
+  Optional<String> findDistantSeconds(long nowMillis) {
+    OffsetDateTime now = Instant.ofEpochMilli(nowMillis).atOffset(ZoneOffset.UTC);
+    for (Map.Entry<String, Counts> entry : countsBySubject.entrySet()) {
+      Counts counts = entry.getValue();
+      if (counts.minSeconds <= counts.maxSeconds
+          && (counts.maxSeconds < now.minusYears(MAX_PAST_YEARS).toEpochSecond()
+              || counts.minSeconds > now.plusYears(MAX_FUTURE_YEARS).toEpochSecond())) {
+        return Optional.of(
+            "%s has numbers that, as epoch seconds, are all over %d years old or over %d years ahead; set the source's timestamp_unit, and write seconds in a CAST as n * 1000"
+                .formatted(entry.getKey(), MAX_PAST_YEARS, MAX_FUTURE_YEARS));
+      }
+    }
+    return Optional.empty();
+  }
+
   void addCounts(String subject, EpochReader reader) {
     countsBySubject.merge(
         subject,
-        new Counts(reader.getSecondsCount(), reader.getUnknownUnitCount()),
+        new Counts(reader.getSecondsCount(), reader.getUnknownUnitCount(), reader.getMinSeconds(), reader.getMaxSeconds()),
         Counts::addCounts);
   }
 }

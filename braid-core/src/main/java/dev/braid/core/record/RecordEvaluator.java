@@ -161,11 +161,6 @@ public final class RecordEvaluator {
     program.collectEpochCounts(scope, check);
   }
 
-  /** Returns whether the last scanned record had a field for the source's {@code column}. */
-  boolean hasField(int column) {
-    return decoder.hasField(column);
-  }
-
   /**
    * Expands arrays, and finds the views that a failure concerns. Other records pay nothing for it.
    */

@@ -1,5 +1,6 @@
 package dev.braid.core.record;
 
+import java.util.stream.Stream;
 import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
@@ -45,7 +46,8 @@ public final class SampleCheck {
   private final JobPlan plan;
   private final Probe sourceProbe;
   private final List<Probe> viewProbes;
-  private final BitSet matchedColumns = new BitSet();
+  private final RecordDecoder columnDecoder;
+  private final MatchedColumns matchedColumns;
   private int recordCount;
   private int unmatchedCount;
 
@@ -53,6 +55,8 @@ public final class SampleCheck {
   public SampleCheck(JobPlan plan) {
     this.plan = plan;
     sourceProbe = new Probe(new JobPlan(plan.source(), List.of(), List.of()), "all views");
+    columnDecoder = new RecordDecoder(new JobPlan(plan.source(), List.of(), List.of()), InputRules.V2);
+    matchedColumns = new MatchedColumns(plan.source().columns(), columnDecoder);
     viewProbes =
         plan.views().stream()
             .filter(view -> view.listFunctions().isEmpty())
@@ -67,6 +71,7 @@ public final class SampleCheck {
   /** See {@link RecordEvaluator#setSchemas}. */
   public void setSchemas(WriterSchemas schemas) {
     sourceProbe.evaluator.setSchemas(schemas);
+    columnDecoder.setSchemas(schemas);
     viewProbes.forEach(probe -> probe.evaluator.setSchemas(schemas));
   }
 
@@ -75,11 +80,8 @@ public final class SampleCheck {
     sourceProbe.evaluateRecord(value);
     viewProbes.forEach(probe -> probe.evaluateRecord(value));
     unmatchedCount += sourceProbe.evaluator.isUnmatched() ? 1 : 0;
-    for (int column = 0; column < plan.source().columns().size(); column++) {
-      if (sourceProbe.evaluator.hasField(column)) {
-        matchedColumns.set(column);
-      }
-    }
+    matchedColumns.addRow(columnDecoder.decodeRecord(value, 0, value.length) == null);
+    columnDecoder.clearValues();
   }
 
   /** Returns whether a view detects the unit of a time, so that a sample can refuse the plan. */
@@ -102,11 +104,11 @@ public final class SampleCheck {
   }
 
   /** Returns the reason to refuse the plan, if the sample shows that it would misread times. */
-  public Optional<String> findRefusal() {
+  public Optional<String> findRefusal(long nowMillis) {
     EpochUnitCheck check = new EpochUnitCheck();
     sourceProbe.evaluator.collectEpochCounts(sourceProbe.subject, check);
     viewProbes.forEach(probe -> probe.evaluator.collectEpochCounts(probe.subject, check));
-    return check.findConflict();
+    return check.findConflict().or(() -> check.findDistantSeconds(nowMillis));
   }
 
   /** Returns one sentence for each finding. An empty sample has none. */
@@ -135,18 +137,11 @@ public final class SampleCheck {
   }
 
   private List<String> listMissingColumns() {
-    List<SourceColumn> columns = plan.source().columns();
-    List<String> names = new ArrayList<>();
-    for (int column = matchedColumns.nextClearBit(0);
-        column < columns.size();
-        column = matchedColumns.nextClearBit(column + 1)) {
-      if (names.size() == MAX_LISTED_COLUMN_COUNT) {
-        names.add("and more");
-        break;
-      }
-      names.add(columns.get(column).name());
-    }
-    return names;
+    List<String> names = matchedColumns.listMissingNames();
+    return names.size() <= MAX_LISTED_COLUMN_COUNT
+        ? names
+        : Stream.concat(names.stream().limit(MAX_LISTED_COLUMN_COUNT), Stream.of("and more"))
+            .toList();
   }
 
   private boolean isMajority(int count) {

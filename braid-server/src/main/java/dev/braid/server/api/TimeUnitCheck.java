@@ -1,5 +1,6 @@
 package dev.braid.server.api;
 
+import dev.braid.server.runtime.SystemClock;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.plan.JobPlan;
@@ -23,7 +24,7 @@ final class TimeUnitCheck {
     }
     SampleCheck check = new SampleCheck(plan);
     List<String> unusedWarnings = InputSample.readSample(source, input, topics, check);
-    Optional<String> refusal = check.findRefusal();
+    Optional<String> refusal = check.findRefusal(SystemClock.INSTANCE.getWallMillis());
     if (refusal.isPresent()) {
       throw HttpException.ofBadRequest(
           "in the newest records of %s, %s".formatted(source.describeTopics(), refusal.get()));
