@@ -42,4 +42,4 @@ rows that I compared were exact. `braid run` prints the 2.8 million rows of its 
 With 64 such views and a key of 680 bytes, one record has 64 MB of deltas, and it ended workers of 512 MiB. A batch cannot end inside a
 record, because R2 moves a cursor by whole offsets. Rejecting the record would make results depend on the heap, and refusing the job at
 submission would also refuse the many jobs whose keys are short. So the source fails, with the cause, once one record's deltas exceed the
-`decoding` area. A larger heap and `braid repair` then continue without loss.
+`decoding` area. A larger heap and `braid repair` then continue without loss. A backfill has since [replaced that failure](bugs/record-deltas-fail-source.md).

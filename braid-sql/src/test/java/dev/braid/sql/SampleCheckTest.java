@@ -1,11 +1,11 @@
 package dev.braid.sql;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.record.SampleCheck;
 import java.lang.ref.WeakReference;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -67,7 +67,8 @@ class SampleCheckTest {
       addRecord(check, "{'t':900000000}");
     }
 
-    assertThat(detected.findRefusal(1_000_000_000_000L).orElseThrow()).contains(expectedSubject, "timestamp_unit");
+    assertThat(detected.findRefusal(1_000_000_000_000L).orElseThrow())
+        .contains(expectedSubject, "timestamp_unit");
     assertThat(stated.findRefusal(1_000_000_000_000L)).isEmpty();
     IntStream.range(0, 100).forEach(index -> addRecord(detected, "{'t':1000000000}"));
     assertThat(detected.findRefusal(1_000_000_000_000L)).isEmpty();

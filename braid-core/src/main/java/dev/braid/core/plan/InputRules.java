@@ -26,7 +26,10 @@ public enum InputRules {
   /** {@link #V3}, except that a compact date or a doubtful number is never an epoch number. */
   V4,
 
-  /** {@link #V4}, except that an expression under UNNEST fails once it has read too many bytes of one record. */
+  /**
+   * {@link #V4}, except that an expression under UNNEST fails once it has read too many bytes of
+   * one record.
+   */
   V5;
 
   public boolean isAtLeast(InputRules other) {

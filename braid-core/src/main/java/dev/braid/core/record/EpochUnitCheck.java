@@ -1,8 +1,8 @@
 package dev.braid.core.record;
 
-import java.time.ZoneOffset;
-import java.time.OffsetDateTime;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,15 +15,21 @@ public final class EpochUnitCheck {
   /** Fewer numbers of an unknown unit are outliers, which say nothing about the other numbers. */
   private static final int MAX_SECONDS_PER_UNKNOWN_NUMBER = 100;
 
-  /** Replays of recorded data and times of bookings stay within these distances from the present. */
+  /**
+   * Replays of recorded data and times of bookings stay within these distances from the present.
+   */
   private static final int MAX_PAST_YEARS = 10;
 
   private static final int MAX_FUTURE_YEARS = 3;
 
-  private record Counts(long secondsCount, long unknownUnitCount, long minSeconds, long maxSeconds) {
+  private record Counts(
+      long secondsCount, long unknownUnitCount, long minSeconds, long maxSeconds) {
     Counts addCounts(Counts other) {
       return new Counts(
-          secondsCount + other.secondsCount, unknownUnitCount + other.unknownUnitCount, Math.min(minSeconds, other.minSeconds), Math.max(maxSeconds, other.maxSeconds));
+          secondsCount + other.secondsCount,
+          unknownUnitCount + other.unknownUnitCount,
+          Math.min(minSeconds, other.minSeconds),
+          Math.max(maxSeconds, other.maxSeconds));
     }
   }
 
@@ -62,7 +68,11 @@ public final class EpochUnitCheck {
   void addCounts(String subject, EpochReader reader) {
     countsBySubject.merge(
         subject,
-        new Counts(reader.getSecondsCount(), reader.getUnknownUnitCount(), reader.getMinSeconds(), reader.getMaxSeconds()),
+        new Counts(
+            reader.getSecondsCount(),
+            reader.getUnknownUnitCount(),
+            reader.getMinSeconds(),
+            reader.getMaxSeconds()),
         Counts::addCounts);
   }
 }

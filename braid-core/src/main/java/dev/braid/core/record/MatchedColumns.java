@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Records which columns have had a field in a sample of records, or in the elements of an array. */
+/**
+ * Records which columns have had a field in a sample of records, or in the elements of an array.
+ */
 final class MatchedColumns {
   private record Elements(Value array, ElementDecoder decoder, MatchedColumns matches) {}
 
@@ -33,7 +35,9 @@ final class MatchedColumns {
     }
   }
 
-  /** Adds the decoder's last record or element. Its arrays are indexed only if it {@code isValid}. */
+  /**
+   * Adds the decoder's last record or element. Its arrays are indexed only if it {@code isValid}.
+   */
   void addRow(boolean isValid) {
     hasRow = true;
     for (int column = 0; column < columns.size(); column++) {

@@ -1,6 +1,5 @@
 package dev.braid.core.record;
 
-import java.util.stream.Stream;
 import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
@@ -10,9 +9,9 @@ import dev.braid.core.plan.Operation;
 import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a plan on a sample of its input, and describes where the two do not fit. */
@@ -55,7 +54,8 @@ public final class SampleCheck {
   public SampleCheck(JobPlan plan) {
     this.plan = plan;
     sourceProbe = new Probe(new JobPlan(plan.source(), List.of(), List.of()), "all views");
-    columnDecoder = new RecordDecoder(new JobPlan(plan.source(), List.of(), List.of()), InputRules.V2);
+    columnDecoder =
+        new RecordDecoder(new JobPlan(plan.source(), List.of(), List.of()), InputRules.V2);
     matchedColumns = new MatchedColumns(plan.source().columns(), columnDecoder);
     viewProbes =
         plan.views().stream()

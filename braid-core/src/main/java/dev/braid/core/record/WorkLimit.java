@@ -3,7 +3,6 @@ package dev.braid.core.record;
 import dev.braid.api.SqlType;
 import dev.braid.core.plan.ColumnType;
 import dev.braid.core.plan.Expression;
-import dev.braid.core.plan.Operation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;

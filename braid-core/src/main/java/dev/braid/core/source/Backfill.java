@@ -451,6 +451,7 @@ final class Backfill {
     if (fromOffset < toOffset) {
       turns.recordPiece(context.getNanos());
     }
+    pieceBuilder.requireView(findWaitingView(fromOffset));
     // The detector of missing hot sets has to see every view.
     if (pieceView != BackfillTurns.ALL_VIEWS && isWaitedFor && hotSets.isInHistory(fromOffset)) {
       int view = pieceView;
@@ -472,6 +473,18 @@ final class Backfill {
           recordPieceEnd(piece, pieceBuilder.getPosition());
           bufferDerivedPieces();
         });
+  }
+
+  /** Returns the view of a receiver that can take a batch at {@code offset}, and lacks one. */
+  private int findWaitingView(long offset) {
+    for (int receiver = receivers.findNextBehind(0);
+        receiver >= 0;
+        receiver = receivers.findNextBehind(receiver + 1)) {
+      if (receivers.hasCredit(receiver) && findMissingOffset(receiver) == offset) {
+        return receivers.getView(receiver);
+      }
+    }
+    return BatchBuilder.NO_VIEW;
   }
 
   /** A piece that has stopped early leaves a gap in the buffer, which a later piece fills. */

@@ -32,6 +32,8 @@ final class BatchBuilder implements DeltaConsumer {
   /** G1 rounds an array of 512 KiB or more up to whole regions, which no budget would count. */
   static final int DEFAULT_MAX_BATCH_BYTES = 400 << 10;
 
+  static final int NO_VIEW = -1;
+
   private static final int RECORDS_PER_DEADLINE_CHECK = 32;
 
   /** A columnar group takes at most this part of the overrun, since a batch cannot end in it. */
@@ -40,6 +42,7 @@ final class BatchBuilder implements DeltaConsumer {
   private final int partition;
   private final int blockSize;
   private final KeyRouter router;
+  private final ReceiverIndex receiverIndex;
   private final PartitionGaps gaps;
   private JobPlan plan;
 
@@ -85,6 +88,13 @@ final class BatchBuilder implements DeltaConsumer {
   private boolean isInGap;
   private int onlyView = BackfillTurns.ALL_VIEWS;
   private int[] omittedReceivers = {};
+  private int requiredView = NO_VIEW;
+
+  /**
+   * A bit for each view that has had a delta beyond {@link #maxOverrunBytes}. The open batch serves
+   * none of their receivers, so the {@link Backfill} derives it again for them (R3).
+   */
+  private long deferredViews;
 
   /** Creates a builder that {@link #seek} positions later. */
   BatchBuilder(JobTopology topology, int partition) {
@@ -96,6 +106,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.partition = partition;
     this.blockSize = topology.hotKeyPolicy().blockSize();
     this.router = new KeyRouter(topology);
+    this.receiverIndex = ReceiverIndex.of(topology);
     this.gaps = new PartitionGaps(topology, partition);
     this.sampledTimestamps = new long[blockSize];
     this.plan = topology.plan();
@@ -159,6 +170,12 @@ final class BatchBuilder implements DeltaConsumer {
   void restrictToView(int view, int[] receivers) {
     onlyView = view;
     omittedReceivers = receivers;
+    requiredView = view;
+  }
+
+  /** Makes each batch serve the receivers of {@code view}, however many deltas a record has. */
+  void requireView(int view) {
+    requiredView = view;
   }
 
   void setLimits(DecodingLimits limits) {
@@ -365,8 +382,12 @@ final class BatchBuilder implements DeltaConsumer {
     if (onlyView != BackfillTurns.ALL_VIEWS && view != onlyView) {
       return;
     }
+    if (sizeBytes - maxBatchBytes > maxOverrunBytes && view != requiredView) {
+      deferredViews |= 1L << view;
+    }
     if (usesPanes(view)) {
-      addSizeBytes(isInGap ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs));
+      addSizeBytes(
+          omitsDeltas(view) ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs));
     } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
       combineGroup(view);
     }
@@ -380,7 +401,7 @@ final class BatchBuilder implements DeltaConsumer {
   private void combineGroup(int view) {
     DeltaGroup group = groups[view];
     observeGroup(view);
-    if (!isInGap) {
+    if (!omitsDeltas(view)) {
       addSizeBytes(combiners[view].addDeltas(group, hotSet, candidate));
     }
     group.clear();
@@ -395,12 +416,10 @@ final class BatchBuilder implements DeltaConsumer {
 
   private void addSizeBytes(int byteCount) {
     sizeBytes += byteCount;
-    if (sizeBytes - maxBatchBytes > maxOverrunBytes) {
-      throw new PermanentFailureException(
-          ("the updates of one record of source %d exceed %d bytes, summed over all windows of"
-                  + " the job's views; the limit grows with the worker's heap")
-              .formatted(partition, maxOverrunBytes));
-    }
+  }
+
+  private boolean omitsDeltas(int view) {
+    return isInGap || (deferredViews & (1L << view)) != 0;
   }
 
   /** Returns everything added since the last batch. */
@@ -421,6 +440,11 @@ final class BatchBuilder implements DeltaConsumer {
             sectionBytes.toByteArray());
     fromOffset = position;
     sizeBytes = 0;
+    if (deferredViews != 0) {
+      batch =
+          batch.discardSections(receiverIndex.selectReceivers(deferredViews).stream().toArray());
+      deferredViews = 0;
+    }
     return omittedReceivers.length == 0 ? batch : batch.discardSections(omittedReceivers);
   }
 }

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  * The bounds of a batch and of one background job, which is a chunk or a piece of a backfill. They
  * decide only where batches end, so workers may differ in them.
  *
- * @param maxOverrunBytes a batch cannot end inside a record, so its task fails if one record takes
- *     it this far beyond {@code maxBatchBytes}
+ * @param maxOverrunBytes a batch cannot end inside a record, so once a record has taken it this far
+ *     beyond {@code maxBatchBytes}, it leaves further views to a backfill
  * @param maxInputBytes a job takes no further records once those that it has occupy this much
  * @param maxOutputBytes a job starts no further batch once those that it has occupy this much
  */

@@ -209,15 +209,19 @@ final class DeltaSender {
     if (awaitsBatch(parent)) {
       ByteWriter deltas = new ByteWriter(0);
       receivers.copySections(batch, parent, deltas);
-      if (deltas.size() > 0) {
+      if (deltas.size() > 0 || !batch.canServe(parent, batch.fromOffset())) {
         sendDeltas(parent, batch, new ByteReader(deltas.getArray(), 0, deltas.size()));
       }
     }
   }
 
+  /** Empty {@code deltas} are a discarded section, for which the receiver needs a backfill. */
   private void sendDeltas(int receiver, DeltaBatch batch, ByteReader deltas) {
     long cursor = receivers.getCursor(receiver);
-    if (isStarted && cursor <= batch.fromOffset() && receivers.hasCredit(receiver)) {
+    if (isStarted
+        && cursor <= batch.fromOffset()
+        && receivers.hasCredit(receiver)
+        && deltas.hasRemaining()) {
       receivers.sendFrame(receiver, getHeader(), endOffset, deltas);
     } else {
       if (isStarted && cursor < batch.fromOffset()) {

@@ -52,6 +52,36 @@ class UnnestBatchTest {
   }
 
   @Test
+  void viewBeyondTheOverrunLimitIsLeftToABatchThatRequiresIt() {
+    ViewPlan view = topology.plan().views().get(0);
+    JobTopology job =
+        topology.withPlan(new JobPlan(topology.plan().source(), List.of(view, view), List.of()));
+    RecordBatch records = createBlock(index -> "tag-" + index);
+    BatchBuilder unlimited = new BatchBuilder(job, 0);
+    unlimited.addRecords(records, 1);
+    DeltaBatch expected = unlimited.finishBatch();
+    ReceiverIndex receivers = ReceiverIndex.of(job);
+
+    for (int requiredView : new int[] {BatchBuilder.NO_VIEW, 0, 1}) {
+      BatchBuilder limited = new BatchBuilder(job, 0);
+      limited.setLimits(new DecodingLimits(1, 1, 1, 1, 1));
+      limited.requireView(requiredView);
+      limited.addRecords(records, BLOCK_SIZE);
+      DeltaBatch batch = limited.finishBatch();
+
+      for (int receiver = 0; receiver < receivers.size(); receiver++) {
+        boolean isRequired = receivers.getTask(receiver).stage() == requiredView;
+        assertThat(batch.canServe(receiver, 0)).isEqualTo(isRequired);
+      }
+      assertThat(batch.bytes())
+          .isEqualTo(
+              expected
+                  .retainSections(receiver -> receivers.getTask(receiver).stage() == requiredView)
+                  .bytes());
+    }
+  }
+
+  @Test
   void overdueStepEndsAfterOneRecord() {
     builder.addRecords(createBlock(index -> "tag"), BLOCK_SIZE, () -> true);
 

@@ -1,6 +1,5 @@
 package dev.braid.server.api;
 
-import dev.braid.server.runtime.SystemClock;
 import dev.braid.connectors.kafka.TopicAdministrator;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.plan.JobPlan;
@@ -8,6 +7,7 @@ import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
 import dev.braid.core.record.SampleCheck;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.runtime.SystemClock;
 import java.util.List;
 import java.util.Optional;
 

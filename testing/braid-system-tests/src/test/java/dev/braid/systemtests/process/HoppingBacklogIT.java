@@ -72,7 +72,7 @@ class HoppingBacklogIT {
 
   /** A record has almost 1 MiB of deltas for each view, and these heaps allow 9.6 MiB. */
   @Test
-  void recordWhoseDeltasExceedTheLimitFailsOnlyItsSource() throws Exception {
+  void recordWhoseDeltasExceedTheLimitIsCountedInEveryView() throws Exception {
     String kafka = CLUSTER.readManifest().kafka();
     String shop = "s".repeat(680);
     Topics topics = new Topics(kafka);
@@ -81,23 +81,19 @@ class HoppingBacklogIT {
         "long-keys", 1, 3, index -> "{\"ts\":%s,\"shop\":\"%s\"}".formatted(START_MILLIS, shop));
     BraidClient client = CLUSTER.openNodes().openClient();
 
-    client.submitJob("too-wide", formatWideJob(64), Map.of("kafka", kafka), 1);
-    Polling.waitUntilAsserted(
-        () ->
-            assertThat(
-                    CLUSTER.getScript().runCommand("tasks", "too-wide", "--json").expectSuccess())
-                .contains("failed", "the updates of one record"));
-    CLUSTER.getScript().runCommand("cancel", "too-wide", "--delete-state").expectSuccess();
-
-    client.submitJob("wide", formatWideJob(9), Map.of("kafka", kafka), 1);
+    client.submitJob("wide", formatWideJob(64), Map.of("kafka", kafka), 1);
     List<List<Object>> keys = List.of(List.of(shop, START_MILLIS));
-    Polling.waitUntilAsserted(
-        () ->
-            assertThat(client.getRows("wide", "days8", keys, Duration.ofSeconds(2)))
-                .singleElement()
-                .matches(
-                    result ->
-                        result.status().equals("ok") && result.row().get("events").asLong() == 3));
+    for (int index = 0; index < 64; index++) {
+      String view = "days" + index;
+      Polling.waitUntilAsserted(
+          () ->
+              assertThat(client.getRows("wide", view, keys, Duration.ofSeconds(2)))
+                  .singleElement()
+                  .matches(
+                      result ->
+                          result.status().equals("ok")
+                              && result.row().get("events").asLong() == 3));
+    }
     CLUSTER.getScript().runCommand("cancel", "wide", "--delete-state").expectSuccess();
     assertThat(CLUSTER.openWorkerClients()).hasSize(2);
   }
