@@ -206,7 +206,8 @@ public final class ReadRouter {
   private void sendQueries(long readId, PendingRead read) {
     JobPlacement job = jobs.apply(read.getRequest().jobId());
     long nowNanos = clock.getNanos();
-    if (job != null) {
+    // This loop may not know a view yet that was just added.
+    if (job != null && read.getRequest().view() < job.getTopology().plan().views().size()) {
       RelaySelector relays = getRelays(job, read.getRequest().view());
       read.getQueriesByOwner().putAll(createQueries(readId, read, job, relays));
       read.getQueriesByOwner()

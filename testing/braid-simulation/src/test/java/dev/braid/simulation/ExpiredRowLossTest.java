@@ -53,7 +53,9 @@ class ExpiredRowLossTest {
   @Test
   void partitionWithoutARowOfAnExpiredWindowReportsNoLoss() {
     startJob(16);
-    job.simulation.getProducer().produceEvent(0, List.of(job.key), false, getEndMillis(9));
+    // All windows of one key have the same partition.
+    KeyHistory otherKey = job.simulation.getProducer().getEventKey(0, "other");
+    job.simulation.getProducer().produceEvent(0, List.of(otherKey), false, getEndMillis(9));
     job.simulation.runFor(SECOND);
     int partition =
         IntStream.range(0, 16)
