@@ -38,8 +38,14 @@ public final class KeyRouter {
         new TaskId(TaskKind.AGGREGATE, view, getOwnerIndex(view, key, 0, key.length)));
   }
 
-  /** During a rescale, returns the index of the child, even if its parent still has the key. */
+  /**
+   * During a rescale, returns the index of the child, even if its parent still has the key. For a
+   * view that the job has yet to gain, the index is meaningless, and its task does not exist.
+   */
   public int getOwnerIndex(int view, byte[] key, int offset, int length) {
+    if (view >= plan.views().size()) {
+      return 0;
+    }
     return computeRoutingHash(plan.views().get(view), key, offset, length)
         % parallelism.aggregateCount();
   }
