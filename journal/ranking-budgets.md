@@ -18,6 +18,15 @@ A ranking needs the whole value of each changed row, and loads are slower than d
 The bitmap is in the order of the pages, so the scan skips ranges without a change. Keys collect again as soon as the scan starts. Otherwise a
 moderate load would overflow during each scan, and the owner would never return to loading single rows. Rounds go on during the scan, but only its end advances the time.
 
+The first version read the usual pages of about 128 KiB, and was bound by their latency. A page now loads as many bytes as the bitmap has, up to 1 MiB.
+Two owners had 10 million rows each, and 450,000 random keys changed every 15 s. All processes shared four cores of a busy machine.
+
+| Version | Age of `ranked_through` |
+| --- | --- |
+| Discarding the candidates (one run) | It never advanced, and was 120 s old at the end. |
+| Filtered pages of 128 KiB (three runs) | Mostly 14 to 25 s just before the next burst |
+| Filtered pages of 1 MiB (one run) | At most 9.4 s, and 0.2 to 0.4 s before each of six bursts |
+
 ## Candidates
 
 A set can shrink without a scan, because its bound just rises. So a set starts at `2 * LIMIT + 8` keys, and shrinks only under pressure, to twice the keys

@@ -14,6 +14,11 @@ final class RowScan {
   /** After each page, a scan pauses for at least this multiple of the time that the page took. */
   private static final int PAUSE_FACTOR = 3;
 
+  /** A page loads about this many stored bytes for each row of its limit. */
+  private static final int LOADED_BYTES_PER_ROW = 64;
+
+  private static final int MAX_FILTERED_ROW_COUNT = 8 * PageServer.MAX_ROW_COUNT;
+
   private final LoopServices services;
   private final CandidateServer.Rows rows;
   private final @Nullable HashBitmap hashes;
@@ -56,7 +61,17 @@ final class RowScan {
   }
 
   long getMemoryBytes() {
-    return hashes == null ? 0 : hashes.getMemoryBytes();
+    return (hashes == null ? 0 : hashes.getMemoryBytes())
+        + (long) LOADED_BYTES_PER_ROW * computePageRowCount();
+  }
+
+  /**
+   * A filtered page decodes few rows, so its latency dominates. It loads as many bytes as the
+   * bitmap has, which follows the owner's share of memory.
+   */
+  private int computePageRowCount() {
+    long rowCount = hashes == null ? 0 : hashes.getMemoryBytes() / LOADED_BYTES_PER_ROW;
+    return (int) Math.max(PageServer.MAX_ROW_COUNT, Math.min(MAX_FILTERED_ROW_COUNT, rowCount));
   }
 
   private void startPage(long minHash) {
@@ -66,8 +81,7 @@ final class RowScan {
     } else if (hashes == null) {
       nextPage = rows.readPage(fromHash, RowPage.END, PageServer.MAX_ROW_COUNT);
     } else {
-      nextPage =
-          rows.readFilteredPage(fromHash, PageServer.MAX_ROW_COUNT, hashes::containsUpperHash);
+      nextPage = rows.readFilteredPage(fromHash, computePageRowCount(), hashes::containsUpperHash);
     }
   }
 }
