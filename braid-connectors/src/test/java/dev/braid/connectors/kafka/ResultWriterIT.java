@@ -16,6 +16,7 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.ResultBatch;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
@@ -58,6 +59,31 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(fixture.consumeValues(topic, 1)).containsExactly("a", "b");
     assertThat(fixture.consumeValues(topic, 3)).containsExactly("c", "d");
     assertThat(fixture.consumeValues(topic, 0)).isEmpty();
+  }
+
+  @Test
+  void successorFetchesTheMarkerChecksumsThatTheCommitsHaveCached() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 1, 1);
+    ResultWriter writer = fixture.openWriter(job, 0);
+    waitForResult(writer::initialize);
+    long firstOffset = commitValues(writer, 0, List.of("a"))[0];
+    long secondOffset = commitValues(writer, 0, List.of("b", "c"))[0];
+    int firstChecksum = findMarkerChecksum(writer, firstOffset);
+    int secondChecksum = findMarkerChecksum(writer, secondOffset);
+    ResultWriter successor = fixture.openWriter(job, 0);
+    waitForResult(successor::initialize);
+
+    assertThat(firstChecksum).isPositive().isNotEqualTo(secondChecksum);
+    assertThat(findMarkerChecksum(successor, firstOffset)).isEqualTo(firstChecksum);
+    assertThat(findMarkerChecksum(successor, firstOffset + 1)).isEqualTo(ResultWriter.DATA_BATCH);
+    assertThat(findMarkerChecksum(successor, secondOffset)).isEqualTo(secondChecksum);
+    assertThat(findMarkerChecksum(successor, 0)).isEqualTo(ResultPosition.NO_MARKER);
+    assertThat(findMarkerChecksum(successor, 1000)).isEqualTo(ResultPosition.NO_MARKER);
+  }
+
+  private static int findMarkerChecksum(ResultWriter writer, long endOffset) throws Exception {
+    return KafkaFixture.<int[]>waitForResult(
+        callback -> writer.findMarkerChecksums(new long[] {endOffset}, callback))[0];
   }
 
   /** The first job was deleted before its first rows, and its producer has another id. */

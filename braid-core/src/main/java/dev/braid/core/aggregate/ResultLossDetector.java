@@ -66,7 +66,11 @@ final class ResultLossDetector {
       }
       getOffsets(sinkTask.stage(), partitions[index])
           .addEntry(
-              new Entry(firstEndMillis, position.offsets()[index], position.leaderEpochs()[index]));
+              new Entry(
+                  firstEndMillis,
+                  position.offsets()[index],
+                  position.leaderEpochs()[index],
+                  position.markerChecksums()[index]));
     }
   }
 
@@ -107,6 +111,9 @@ final class ResultLossDetector {
             .toArray(),
         lastEntries.stream()
             .mapToInt(last -> last.map(Entry::leaderEpoch).orElse(ResultPosition.UNKNOWN_EPOCH))
+            .toArray(),
+        lastEntries.stream()
+            .mapToInt(last -> last.map(Entry::markerChecksum).orElse(ResultPosition.NO_MARKER))
             .toArray());
   }
 

@@ -16,6 +16,12 @@ public interface ResultWriter {
   /** Denotes a partition's current leader epoch in {@link #findEpochEnds}. */
   int CURRENT_EPOCH = Integer.MAX_VALUE;
 
+  /** In {@link #findMarkerChecksums}, denotes a batch of records in place of a marker. */
+  int DATA_BATCH = -1;
+
+  /** In {@link #findMarkerChecksums}, denotes a batch that compaction has removed. */
+  int COMPACTED_BATCH = -2;
+
   /**
    * Receives the records of a scan, on any one thread. The arrays are valid during the call only.
    * An exception from the visitor fails the scan.
@@ -59,6 +65,16 @@ public interface ResultWriter {
    * offset.
    */
   void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback);
+
+  /**
+   * Looks up the batch that contains the last offset before each of {@code endOffsets}. The result
+   * has a marker's positive checksum, {@link #DATA_BATCH} or {@link #COMPACTED_BATCH}. It has
+   * {@link ResultPosition#NO_MARKER} for an offset outside the log, such as the one before 0. The
+   * callback may run during this call.
+   */
+  default void findMarkerChecksums(long[] endOffsets, Callback<int[]> callback) {
+    callback.handleSuccess(new int[endOffsets.length]);
+  }
 
   /** Returns the last known limit. A batch with a record above it cannot be committed. */
   default RecordSizeLimit getSizeLimit() {

@@ -2,6 +2,7 @@ package dev.braid.core.metadata;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.placement.FieldCodec;
 import java.util.List;
@@ -33,21 +34,26 @@ public record StoredResultState(List<ResultLoss> losses, List<Partition> partiti
    * {@code firstEndMillis}.
    *
    * @param leaderEpoch that of the record before {@code offset}
+   * @param markerChecksum that of the marker before {@code offset}, or {@link
+   *     ResultPosition#NO_MARKER}
    */
-  public record Entry(long firstEndMillis, long offset, int leaderEpoch) {
+  public record Entry(long firstEndMillis, long offset, int leaderEpoch, int markerChecksum) {
     public Entry extendTo(Entry later) {
-      return new Entry(firstEndMillis, later.offset, later.leaderEpoch);
+      return new Entry(firstEndMillis, later.offset, later.leaderEpoch, later.markerChecksum);
     }
 
     static Entry readFrom(ByteReader reader) {
+      long firstEndMillis = reader.readSignedVarLong();
+      long offset = reader.readVarLong();
+      long packed = reader.readSignedVarLong();
       return new Entry(
-          reader.readSignedVarLong(), reader.readVarLong(), (int) reader.readSignedVarLong());
+          firstEndMillis, offset, (int) packed, ResultPosition.unpackMarkerChecksum(packed));
     }
 
     void writeTo(ByteWriter writer) {
       writer.writeSignedVarLong(firstEndMillis);
       writer.writeVarLong(offset);
-      writer.writeSignedVarLong(leaderEpoch);
+      writer.writeSignedVarLong(ResultPosition.packEpochAndChecksum(leaderEpoch, markerChecksum));
     }
   }
 

@@ -17,13 +17,22 @@ import java.util.stream.IntStream;
  *
  * <p>A partition loses records only when its leader restarts or changes. So every request fails
  * once a partition has another leader epoch than at the initialization. The task then initializes
- * again, and checks each owner's position. See journal/result-truncation.md.
+ * again, and checks each owner's position. A restored Kafka reuses leader epochs, so that check
+ * also compares the position's markers. See journal/result-truncation.md.
  */
 final class CheckedResultWriter {
   /**
    * The search for a last record's leader epoch gives up after this many epochs without records.
    */
   private static final int MAX_EMPTY_EPOCH_COUNT = 16;
+
+  /**
+   * The outcome of {@link #checkPosition}.
+   *
+   * @param retainedPosition see {@link RowStatus#retainedPosition}
+   * @param hasCompactedMarker whether compaction has removed the evidence for or against a restore
+   */
+  record PositionCheck(ResultPosition retainedPosition, boolean hasCompactedMarker) {}
 
   private final ResultWriter writer;
   private int[] currentEpochs = new int[0];
@@ -74,9 +83,24 @@ final class CheckedResultWriter {
   }
 
   /**
-   * Finds out whether the partitions hold every record before {@code earlier}. The result is {@link
-   * RowStatus#retainedPosition}. The callback runs during this call if that needs no request.
+   * Finds out whether the partitions hold every record before {@code earlier}. The callback runs
+   * during this call if that needs no request.
    */
+  void checkPosition(ResultPosition earlier, Callback<PositionCheck> callback) {
+    findTruncation(
+        earlier,
+        chainCallback(
+            callback,
+            retained -> {
+              if (retained.isNone()) {
+                checkMarkers(earlier, callback);
+              } else {
+                callback.handleSuccess(new PositionCheck(retained, false));
+              }
+            }));
+  }
+
+  /** Like {@link #checkPosition}, but compares only offsets and leader epochs. */
   void findTruncation(ResultPosition earlier, Callback<ResultPosition> callback) {
     if (!earlier.isNone()
         && JobOffsets.getGeneration(earlier.offsets()[0])
@@ -100,6 +124,50 @@ final class CheckedResultWriter {
     int[] epochs = new int[position.offsets().length];
     Arrays.fill(epochs, ResultWriter.CURRENT_EPOCH);
     return new ResultPosition(position.offsets(), epochs);
+  }
+
+  private void checkMarkers(ResultPosition earlier, Callback<PositionCheck> callback) {
+    long[] endOffsets = new long[earlier.offsets().length];
+    Arrays.setAll(
+        endOffsets, index -> hasOtherMarker(earlier, index) ? earlier.offsets()[index] : 0);
+    if (Arrays.stream(endOffsets).allMatch(offset -> offset == 0)) {
+      callback.handleSuccess(new PositionCheck(ResultPosition.NONE, false));
+      return;
+    }
+    writer.findMarkerChecksums(
+        endOffsets,
+        chainCallback(callback, found -> callback.handleSuccess(compareMarkers(earlier, found))));
+  }
+
+  private boolean hasOtherMarker(ResultPosition earlier, int index) {
+    int checksum = earlier.markerChecksums()[index];
+    return checksum != ResultPosition.NO_MARKER
+        && (checksum != position.markerChecksums()[index]
+            || earlier.offsets()[index] != position.offsets()[index]);
+  }
+
+  /**
+   * A replaced marker does not tell where the logs diverge, so the retained position excludes only
+   * that marker. An owner with expired windows then presents its earlier positions one by one.
+   */
+  private PositionCheck compareMarkers(ResultPosition earlier, int[] foundChecksums) {
+    long[] offsets = position.offsets().clone();
+    boolean hasReplacedMarker = false;
+    boolean hasCompactedMarker = false;
+    for (int index = 0; index < offsets.length; index++) {
+      int found = foundChecksums[index];
+      if (found == ResultWriter.COMPACTED_BATCH) {
+        hasCompactedMarker = true;
+      } else if (found != ResultPosition.NO_MARKER && found != earlier.markerChecksums()[index]) {
+        offsets[index] = earlier.offsets()[index] - 1;
+        hasReplacedMarker = true;
+      }
+    }
+    return new PositionCheck(
+        hasReplacedMarker
+            ? new ResultPosition(offsets, getRetainedPosition().leaderEpochs())
+            : ResultPosition.NONE,
+        hasCompactedMarker);
   }
 
   /** {@code epochEnds} tells where the leader epochs of {@code earlier} end in the partitions. */
@@ -195,9 +263,29 @@ final class CheckedResultWriter {
     return new ResultPosition(endOffsets, epochs);
   }
 
+  /** Adopts {@code reached}, with the markers of the partitions that have grown. */
   private void completeRequest(ResultPosition reached, Callback<ResultPosition> callback) {
-    position = reached;
-    callback.handleSuccess(reached);
+    long[] endOffsets = new long[reached.offsets().length];
+    Arrays.setAll(endOffsets, index -> hasGrown(reached, index) ? reached.offsets()[index] : 0);
+    writer.findMarkerChecksums(
+        endOffsets,
+        chainCallback(
+            callback,
+            found -> {
+              int[] checksums = new int[found.length];
+              Arrays.setAll(
+                  checksums,
+                  index ->
+                      hasGrown(reached, index)
+                          ? Math.max(ResultPosition.NO_MARKER, found[index])
+                          : position.markerChecksums()[index]);
+              position = new ResultPosition(reached.offsets(), reached.leaderEpochs(), checksums);
+              callback.handleSuccess(position);
+            }));
+  }
+
+  private boolean hasGrown(ResultPosition reached, int index) {
+    return position.isNone() || reached.offsets()[index] != position.offsets()[index];
   }
 
   private void findLogEnds(int partitionCount, Callback<ResultPosition> callback) {

@@ -61,6 +61,11 @@ record RepairedResultWriter(ResultWriter writer, long baseOffset) implements Res
   }
 
   @Override
+  public void findMarkerChecksums(long[] endOffsets, Callback<int[]> callback) {
+    writer.findMarkerChecksums(shiftOffsets(endOffsets, -baseOffset), callback);
+  }
+
+  @Override
   public RecordSizeLimit getSizeLimit() {
     return writer.getSizeLimit();
   }

@@ -20,6 +20,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.Task;
@@ -318,9 +319,13 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     checkedWriter.initialize(
         createWriteCallback(
             position ->
-                checkedWriter.findTruncation(
+                checkedWriter.checkPosition(
                     filter.hasScans() ? scannedPosition : ResultPosition.NONE,
-                    createWriteCallback(retained -> subscribeToOwners(retained.isNone())))));
+                    createWriteCallback(
+                        check ->
+                            subscribeToOwners(
+                                check.retainedPosition().isNone()
+                                    && !check.hasCompactedMarker())))));
     return Clock.NEVER;
   }
 
@@ -353,17 +358,19 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   /** Takes a first frame only if the topic still has the rows that its owner counts as written. */
   private void checkConfirmedPosition(int edge, RowFrame frame) {
     positionCheckCount++;
-    checkedWriter.findTruncation(
+    checkedWriter.checkPosition(
         frame.confirmedPosition(),
         createReadCallback(
-            retained -> {
+            check -> {
+              ResultPosition retained = check.retainedPosition();
               positionCheckCount--;
               if (!owners.isCurrent(edge, frame)) {
                 return;
               }
               if (!retained.isNone()) {
                 requestAllRows(edge, frame.confirmedPosition(), retained);
-              } else if (precedesTakeover(frame.confirmedPosition())
+              } else if ((precedesTakeover(frame.confirmedPosition())
+                      || (check.hasCompactedMarker() && canRewriteRows()))
                   && !owners.isSubscribedToAllRows(edge)) {
                 owners.subscribeToAllRows(edge, checkedWriter.getRetainedPosition());
               } else if (frame.needsVersionCheck()) {
@@ -372,6 +379,13 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
                 filter.addFrame(edge, frame);
               }
             }));
+  }
+
+  /** A view with {@code DISTINCT ON} keeps no record that it could compare with the topic. */
+  private boolean canRewriteRows() {
+    JobPlan plan = context.getTopology().plan();
+    int view = plan.sinks().get(context.getId().stage()).view();
+    return plan.views().get(view).findRecordCopy().isEmpty();
   }
 
   /** Returns whether another cluster may have replaced rows that {@code confirmed} covers. */

@@ -41,7 +41,7 @@ class WindowOffsetsTest {
   private static WindowOffsets recordRows(long[] endMillis) {
     WindowOffsets offsets = new WindowOffsets();
     for (int offset = 0; offset < endMillis.length; offset++) {
-      offsets.addEntry(new StoredResultState.Entry(endMillis[offset], offset + 1L, 0));
+      offsets.addEntry(new StoredResultState.Entry(endMillis[offset], offset + 1L, 0, 0));
     }
     return offsets;
   }

@@ -145,7 +145,7 @@ class MetadataCodecTest {
                 List.of(new ResultLoss(0, 1, 19, 20)),
                 List.of(
                     new StoredResultState.Partition(
-                        0, 1, List.of(new StoredResultState.Entry(21, 22, 23))))),
+                        0, 1, List.of(new StoredResultState.Entry(21, 22, 23, 0))))),
             new StoredExpiry.WriteTimes(new long[] {24}, new long[] {25}));
     return new OwnerMetadata(
         CURSORS,

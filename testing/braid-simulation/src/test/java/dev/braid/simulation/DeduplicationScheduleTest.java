@@ -300,6 +300,31 @@ class DeduplicationScheduleTest {
         .contains("has lost confirmed records");
   }
 
+  @Test
+  void restoreWithTheSameLeaderEpochStopsAnOwnerThatWasDown() {
+    startJob(options -> {});
+    ResultLogs logs = getResultLogs();
+    logs.enableMarkerChecksums();
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+    job.simulation.runFor(10 * SECOND);
+    job.simulation
+        .getCheckers()
+        .getTaskFailure()
+        .permitFailures(task -> task.kind() == TaskKind.AGGREGATE);
+    job.faults.restartTask(owner, 10 * SECOND);
+    long oldEndOffset = logs.getEndOffset(0);
+    logs.restoreCopy(0, oldEndOffset);
+    while (logs.getEndOffset(0) <= oldEndOffset) {
+      logs.appendMarker(0);
+    }
+    job.restartTasks(sink);
+
+    job.simulation.runUntil("the owner stops", () -> job.getState(owner) == TaskState.FAILED);
+    assertThat(job.simulation.getCheckers().getTaskFailure().getPermittedFailures().get(0).cause())
+        .contains("has lost confirmed records");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void stateIsFreedAfterTheRetention(boolean spillsRows) {

@@ -144,6 +144,28 @@ class ExpiredRowLossTest {
     acceptLossAndConverge();
   }
 
+  /** The first check finds only the last marker replaced, and that is one of a live window. */
+  @Test
+  void restoreWithTheSameLeaderEpochReportsTheWindowsFromItsDivergenceOn() {
+    logs.enableMarkerChecksums();
+    long firstOffset = writeWindow(0);
+    writeWindow(10);
+    expireWindow(10);
+    long oldEndOffset = logs.getEndOffset(0);
+    job.faults.restartTask(job.owner, 30 * SECOND);
+
+    ResultPartitionFaults.restorePartition(job.simulation, job.sink, 0, oldEndOffset - firstOffset);
+    while (logs.getEndOffset(0) <= oldEndOffset) {
+      logs.appendMarker(0);
+    }
+    job.restartTasks(job.sink);
+    job.simulation.runFor(60 * SECOND);
+
+    assertThat(listLosses())
+        .containsExactly(new ResultLoss(0, 0, getEndMillis(10), getEndMillis(18)));
+    acceptLossAndConverge();
+  }
+
   @Test
   void rebuiltOwnerFindsTheLoss() {
     writeWindow(0);

@@ -12,6 +12,8 @@ import dev.braid.simulation.fault.ResultPartitionFaults;
 import dev.braid.simulation.kafka.ResultLogs;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A result partition loses committed records, and gets exactly the missing rows again (R10). Both
@@ -78,6 +80,40 @@ class ResultTruncationTest {
     truncateAndRegrowPartition();
 
     job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreWithTheSameLeaderEpochIsFoundByALaterEpochOfTheSink(boolean isCompacted) {
+    logs.enableMarkerChecksums();
+    writeAndCheckpointRows();
+    job.faults.restartTask(job.owner, 30 * SECOND);
+    long oldEndOffset = logs.getEndOffset(0);
+
+    ResultPartitionFaults.restorePartition(job.simulation, job.sink, 0, oldEndOffset);
+    regrowPartition(oldEndOffset);
+    if (isCompacted) {
+      logs.compactMarkers(0);
+    }
+    job.restartTasks(job.sink);
+
+    job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierPositionInAnIntactPartitionIsNoLoss(boolean isCompacted) {
+    logs.enableMarkerChecksums();
+    writeAndCheckpointRows();
+    job.faults.restartTask(job.owner, 30 * SECOND);
+
+    regrowPartition(logs.getEndOffset(0));
+    if (isCompacted) {
+      logs.compactMarkers(0);
+    }
+
+    job.assertConverges();
+    assertThat(job.getMetric(job.sink, TaskMetric.RESULT_LOSSES)).isZero();
   }
 
   @Test
@@ -176,6 +212,10 @@ class ResultTruncationTest {
   private void truncateAndRegrowPartition() {
     long oldEndOffset = logs.getEndOffset(0);
     truncatePartition(LOST_OFFSET_COUNT);
+    regrowPartition(oldEndOffset);
+  }
+
+  private void regrowPartition(long oldEndOffset) {
     for (int round = 0; round < COLD_KEY_COUNT; round++) {
       job.produceColdEvents(1, 2);
       job.simulation.runFor(200 * MILLISECOND);

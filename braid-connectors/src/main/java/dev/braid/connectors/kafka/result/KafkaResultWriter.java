@@ -77,6 +77,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
+  private final MarkerChecksums markerChecksums;
   private TransactionCoordinator coordinator;
   private boolean hasStartedInitialization;
   private boolean hasLastCommitFailed;
@@ -110,6 +111,7 @@ public final class KafkaResultWriter implements ResultWriter {
     this.topicPartitionCount = topic.startOffsets().size();
     this.partitions = topic.listPartitions(taskIndex);
     this.endOffsets = new long[partitions.length];
+    this.markerChecksums = new MarkerChecksums(client, partitions);
     List<Integer> partitionList = Arrays.stream(partitions).boxed().toList();
     this.hangingTransactions = new HangingTransactions(client, partitionList);
     this.foreignFence = new ForeignProducerFence(client, partitionList);
@@ -153,7 +155,11 @@ public final class KafkaResultWriter implements ResultWriter {
   @Override
   public void initialize(Callback<long[]> callback) {
     startWrite(
-        () -> claim.needsReadOnlyStart() ? startReadOnly() : fenceEarlierWriters(), callback);
+        () -> {
+          markerChecksums.clearCache();
+          return claim.needsReadOnlyStart() ? startReadOnly() : fenceEarlierWriters();
+        },
+        callback);
   }
 
   @Override
@@ -198,6 +204,11 @@ public final class KafkaResultWriter implements ResultWriter {
           return repeatWhileOpen(lookup::findEpochEnds);
         },
         callback);
+  }
+
+  @Override
+  public void findMarkerChecksums(long[] endOffsets, Callback<int[]> callback) {
+    startRequest(() -> markerChecksums.findChecksums(endOffsets), callback);
   }
 
   @Override
@@ -333,7 +344,7 @@ public final class KafkaResultWriter implements ResultWriter {
   }
 
   private TransactionProtocol createProtocol() {
-    return new TransactionProtocol(client, coordinator, clock);
+    return new TransactionProtocol(client, coordinator, clock, markerChecksums);
   }
 
   private CompletableFuture<long[]> startReadOnly() {

@@ -48,6 +48,7 @@ final class MarkerReader {
   private final TopicClient client;
   private final ProducerIdAndEpoch producer;
   private final RecordClock clock;
+  private final MarkerChecksums checksums;
   private final Map<Integer, Integer> unreplicatedEpochs;
   private final long startNanos = System.nanoTime();
 
@@ -68,11 +69,13 @@ final class MarkerReader {
       ProducerIdAndEpoch producer,
       Map<Integer, Long> fromOffsets,
       Map<Integer, Integer> unreplicatedEpochs,
-      RecordClock clock) {
+      RecordClock clock,
+      MarkerChecksums checksums) {
     this.unreplicatedEpochs = unreplicatedEpochs;
     this.client = client;
     this.producer = producer;
     this.clock = clock;
+    this.checksums = checksums;
     this.nextOffsets = new HashMap<>(fromOffsets);
   }
 
@@ -170,6 +173,7 @@ final class MarkerReader {
         if (data.lastStableOffset() >= batch.nextOffset()) {
           nextOffsets.remove(partition);
           endOffsets.put(partition, batch.nextOffset());
+          checksums.recordMarker(partition, batch);
         }
         return;
       }

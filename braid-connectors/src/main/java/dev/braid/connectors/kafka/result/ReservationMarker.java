@@ -61,7 +61,11 @@ public record ReservationMarker(TopicClient client) {
   public CompletableFuture<?> appendMarker(String transactionalId) {
     TransactionCoordinator coordinator = new TransactionCoordinator(client, transactionalId);
     TransactionProtocol protocol =
-        new TransactionProtocol(client, coordinator, new RecordClock(System::currentTimeMillis));
+        new TransactionProtocol(
+            client,
+            coordinator,
+            new RecordClock(System::currentTimeMillis),
+            new MarkerChecksums(client, new int[] {0}));
     return repeatAttempt(() -> coordinator.initializeProducer(ProducerIdAndEpoch.NONE))
         .thenCompose(producer -> protocol.commitEmptyTransaction(producer, Map.of(0, 0L)));
   }

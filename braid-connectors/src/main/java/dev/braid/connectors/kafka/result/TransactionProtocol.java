@@ -40,11 +40,17 @@ final class TransactionProtocol {
   private final TopicClient client;
   private final TransactionCoordinator coordinator;
   private final RecordClock clock;
+  private final MarkerChecksums checksums;
 
-  TransactionProtocol(TopicClient client, TransactionCoordinator coordinator, RecordClock clock) {
+  TransactionProtocol(
+      TopicClient client,
+      TransactionCoordinator coordinator,
+      RecordClock clock,
+      MarkerChecksums checksums) {
     this.client = client;
     this.coordinator = coordinator;
     this.clock = clock;
+    this.checksums = checksums;
   }
 
   /**
@@ -123,7 +129,8 @@ final class TransactionProtocol {
         .thenCompose(
             nextProducer -> {
               long logWriteNanos = System.nanoTime() - startNanos;
-              return new MarkerReader(client, producer, endOffsets, unreplicatedEpochs, clock)
+              return new MarkerReader(
+                      client, producer, endOffsets, unreplicatedEpochs, clock, checksums)
                   .waitForMarkers()
                   .thenApply(offsets -> new Commit(nextProducer, offsets, logWriteNanos));
             });

@@ -20,13 +20,25 @@ public final class ResultPartitionFaults {
       Simulation simulation, TaskId sinkTask, int partitionIndex, long offsetCount) {
     long lostCount = getLogs(simulation, sinkTask).electLeader(partitionIndex, offsetCount);
     simulation.getContext().coverage().countPath("committed result records lost", lostCount);
-    PromiseCheckers checkers = simulation.getCheckers();
-    checkers.getScope().addTask(sinkTask);
+    simulation.getCheckers().getScope().addTask(sinkTask);
     if (lostCount > 0) {
-      checkers.getExactlyOnce().forgetResults();
-      checkers.getForwardOnly().forgetResults();
-      simulation.getKafka().replayResults();
+      replayResults(simulation);
     }
+  }
+
+  /** Like {@link #truncatePartition}, but the partition keeps its leader epoch. */
+  public static void restorePartition(
+      Simulation simulation, TaskId sinkTask, int partitionIndex, long offsetCount) {
+    getLogs(simulation, sinkTask).restoreCopy(partitionIndex, offsetCount);
+    simulation.getCheckers().getScope().addTask(sinkTask);
+    replayResults(simulation);
+  }
+
+  private static void replayResults(Simulation simulation) {
+    PromiseCheckers checkers = simulation.getCheckers();
+    checkers.getExactlyOnce().forgetResults();
+    checkers.getForwardOnly().forgetResults();
+    simulation.getKafka().replayResults();
   }
 
   static void truncateAnyPartition(Simulation simulation, SeededRandom random) {

@@ -42,6 +42,11 @@ public final class ResultLogs {
   /** For each partition, the offset at which each of its leader epochs starts. */
   private final List<NavigableMap<Integer, Long>> epochStartOffsets = new ArrayList<>();
 
+  /** The checksums of each partition's markers, by the offset after each. */
+  private final List<NavigableMap<Long, Integer>> markerChecksums = new ArrayList<>();
+
+  private boolean hasMarkerChecksums;
+  private int markerCount;
   private int producerEpoch;
 
   /** The partitions whose leader has changed during the open transaction. */
@@ -57,6 +62,7 @@ public final class ResultLogs {
     this.listener = listener;
     Arrays.stream(partitions)
         .forEach(unused -> epochStartOffsets.add(new TreeMap<>(Map.of(0, 0L))));
+    Arrays.stream(partitions).forEach(unused -> markerChecksums.add(new TreeMap<>()));
   }
 
   public int getPartitionCount() {
@@ -73,6 +79,44 @@ public final class ResultLogs {
    * records that are lost.
    */
   public long electLeader(int partitionIndex, long lostOffsetCount) {
+    long lostCount = truncateLog(partitionIndex, lostOffsetCount);
+    long endOffset = endOffsets[partitionIndex];
+    partitionsWithNewLeader.set(partitionIndex, hasOpenTransaction());
+    NavigableMap<Integer, Long> epochs = epochStartOffsets.get(partitionIndex);
+    int nextEpoch = epochs.lastKey() + 1;
+    epochs.values().removeIf(startOffset -> startOffset >= endOffset);
+    epochs.put(nextEpoch, endOffset);
+    return lostCount;
+  }
+
+  /**
+   * Returns a partition to a copy that lacks its last {@code lostOffsetCount} offsets, under the
+   * same leader epoch. The restored transaction coordinator refuses the current producer epoch.
+   */
+  public void restoreCopy(int partitionIndex, long lostOffsetCount) {
+    truncateLog(partitionIndex, lostOffsetCount);
+    producerEpoch++;
+  }
+
+  /** Lets sinks look up markers. Without it, their positions are those of release 0.5.0. */
+  public void enableMarkerChecksums() {
+    hasMarkerChecksums = true;
+  }
+
+  /** Makes every offset below a partition's last marker look as if compaction had removed it. */
+  public void compactMarkers(int partitionIndex) {
+    NavigableMap<Long, Integer> checksums = markerChecksums.get(partitionIndex);
+    for (long offset = 1; offset < checksums.lastKey(); offset++) {
+      checksums.put(offset, ResultWriter.COMPACTED_BATCH);
+    }
+  }
+
+  /** Appends a marker, as a transaction does that ends with or without records. */
+  public void appendMarker(int partitionIndex) {
+    markerChecksums.get(partitionIndex).put(++endOffsets[partitionIndex], ++markerCount);
+  }
+
+  private long truncateLog(int partitionIndex, long lostOffsetCount) {
     long endOffset =
         Math.max(startOffsets[partitionIndex], endOffsets[partitionIndex] - lostOffsetCount);
     Predicate<ResultRecord> isLost =
@@ -81,11 +125,7 @@ public final class ResultLogs {
     committedRecords.removeIf(isLost);
     openRecords.removeIf(isLost);
     endOffsets[partitionIndex] = endOffset;
-    partitionsWithNewLeader.set(partitionIndex, hasOpenTransaction());
-    NavigableMap<Integer, Long> epochs = epochStartOffsets.get(partitionIndex);
-    int nextEpoch = epochs.lastKey() + 1;
-    epochs.values().removeIf(startOffset -> startOffset >= endOffset);
-    epochs.put(nextEpoch, endOffset);
+    markerChecksums.get(partitionIndex).tailMap(endOffset, false).clear();
     return lostCount;
   }
 
@@ -271,6 +311,17 @@ public final class ResultLogs {
     return new ResultPosition(offsets, foundEpochs);
   }
 
+  int[] findMarkerChecksums(long[] offsets) {
+    int[] checksums = new int[offsets.length];
+    Arrays.setAll(
+        checksums,
+        index ->
+            hasMarkerChecksums && offsets[index] > 0 && offsets[index] <= endOffsets[index]
+                ? markerChecksums.get(index).getOrDefault(offsets[index], ResultWriter.DATA_BATCH)
+                : ResultPosition.NO_MARKER);
+    return checksums;
+  }
+
   private void commitRecord(ResultRecord record) {
     committedRecords.add(record);
     notifyListener(record);
@@ -285,7 +336,7 @@ public final class ResultLogs {
     openRecords.stream()
         .mapToInt(ResultRecord::partitionIndex)
         .distinct()
-        .forEach(partitionIndex -> endOffsets[partitionIndex]++);
+        .forEach(this::appendMarker);
     openRecords.clear();
     partitionsWithNewLeader.clear();
   }

@@ -142,6 +142,11 @@ final class SimulatedResultWriter implements ResultWriter {
   }
 
   @Override
+  public void findMarkerChecksums(long[] endOffsets, Callback<int[]> callback) {
+    callback.handleSuccess(logs.findMarkerChecksums(endOffsets));
+  }
+
+  @Override
   public RecordSizeLimit getSizeLimit() {
     return kafka.getSizeLimit();
   }
