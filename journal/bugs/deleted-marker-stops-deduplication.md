@@ -14,7 +14,7 @@
 The advice for such a job names a new result topic.
 
 **Not built.** A scan could skip deleted offsets that cannot hold a record of its owner. No stored fact proves that: timestamps belong to the producers, and a flag that is saved before the first row after an idle period would make that row wait for the store.
-So the job still stops if the owner is down from a marker until that marker's deletion.
+So the job still stops if the owner is down from a marker until that marker's deletion. `ownerRecoversAfterAMarkerIsWrittenAndDeletedWhileItIsDown` is the expected failure.
 
 **Test.** `DeduplicationScheduleTest.ownerRecoversAfterTheMarkerOfAnIdleTopicIsDeleted` and `jobResumesAfterItsTopicHasExpiredDuringACancellation`, with three mutations, and `deletionOfRecordsThatARecoveryMustCompareStopsTheSink`.
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.simulation.kafka.SimulatedRegistry;
 import dev.braid.simulation.storage.SimulatedBucket;
 import dev.braid.state.object.ObjectStore;
@@ -137,6 +138,24 @@ class AvroScheduleTest {
         () ->
             job.simulation.runUntil(
                 "the source stops", () -> job.getState(SOURCE) == TaskState.FAILED));
+  }
+
+  @Test
+  void schemaThatAnotherWorkerHasStoredIsUsedDuringAnOutageOfTheStore() {
+    job.simulation.getCheckers().getScope().removeBound();
+    assertThat(job.getMachine(SOURCE)).isNotEqualTo(job.getMachine(TaskId.ofSource(1)));
+    job.produceColdEvents(1, 5 * BLOCK_SIZE);
+    job.assertConverges();
+    bucket.getService().getInterceptor().holdItems(request -> true);
+
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    long position = job.getMetric(SOURCE, TaskMetric.POSITION);
+    ExpectedFailure.expectFailure(
+        "A new Avro schema waits for the object store",
+        "but was: 0L",
+        () -> assertThat(position).isEqualTo(1));
   }
 
   @Test

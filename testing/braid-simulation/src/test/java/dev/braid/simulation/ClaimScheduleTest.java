@@ -9,6 +9,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.JobSubmission;
 import dev.braid.core.coordinator.JobUpdate;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.JobDefinition;
@@ -18,6 +19,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.EventProducer;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +153,29 @@ class ClaimScheduleTest {
     job.simulation.runFor(5 * SECOND);
 
     assertThat(getPhase()).isEqualTo(JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+  }
+
+  /** The previous holder may have had the schema, and published the records after it. */
+  @Test
+  void sinkRecoversBesideAMissingSchemaAfterAnAcquisition() {
+    job = new ScriptedJob(options -> options.beforeSubmission = Simulation::useAvro);
+    job.simulation.getCheckers().getScope().removeBound();
+    job.produceKeyEvents(3);
+    job.assertConverges();
+    job.simulation.getCluster().getRegistry().setAvailable(false);
+    job.produceKeyEvents(30);
+    job.simulation.runFor(SECOND);
+
+    acquireClaim();
+    job.restartTasks(ScriptedJob.SOURCE, job.owner, job.sink);
+    job.simulation.runFor(10 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
+    TaskState sinkState = job.getState(job.sink);
+    ExpectedFailure.expectFailure(
+        "Sinks wait for a missing Avro schema after a restart of the cluster",
+        "but was: LAGGING",
+        () -> assertThat(sinkState).isEqualTo(TaskState.RUNNING));
   }
 
   /** The previous holder may have published the late event. */

@@ -23,6 +23,7 @@ import dev.braid.simulation.kafka.ResultLogs;
 import dev.braid.sql.JobCompiler;
 import dev.braid.sql.JobFileException;
 import dev.braid.state.store.StoreSettings;
+import dev.braid.testsupport.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,6 +171,25 @@ class DeduplicationScheduleTest {
     job.faults.restartTask(owner, SECOND);
     produceIds("later-", 20);
     assertConverges(21);
+  }
+
+  @Test
+  void ownerRecoversAfterAMarkerIsWrittenAndDeletedWhileItIsDown() {
+    startJob(options -> {});
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+    job.simulation.runFor(20 * SECOND);
+    job.faults.restartTask(owner, 10 * SECOND);
+    getResultLogs().appendMarkers();
+    job.restartTasks(sink);
+
+    getResultLogs().deleteRecords();
+    produceIds("later-", 20);
+
+    ExpectedFailure.expectFailure(
+        "Deduplication stops after an outage as long as its topic's retention",
+        "was deleted",
+        () -> assertConverges(21));
   }
 
   /** Both owners write to one partition, and the other one has finished before {@link #owner}. */
