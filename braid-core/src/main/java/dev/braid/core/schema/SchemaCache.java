@@ -3,9 +3,13 @@ package dev.braid.core.schema;
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
 import dev.braid.core.avro.WriterSchema;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +22,13 @@ public final class SchemaCache {
 
   private record Key(String uniqueName, int id) {}
 
-  private final Map<Key, WriterSchema> schemas =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private record Entry(WriterSchema schema, AtomicLong lastUse) {}
+
+  /** Each addition replaces the map, so that event loops share it without a lock. */
+  private final AtomicReference<Map<Key, Entry>> entries = new AtomicReference<>(Map.of());
+
+  private final AtomicLong useCount = new AtomicLong();
   private final long limitBytes;
-  private long usedBytes;
 
   public SchemaCache(MemoryBudget memory) {
     this(memory.getLimitBytes(MemoryArea.DECODING) / AREA_DIVISOR);
@@ -36,19 +43,39 @@ public final class SchemaCache {
     return limitBytes / BATCH_DIVISOR;
   }
 
-  synchronized @Nullable WriterSchema findSchema(String uniqueName, int id) {
-    return schemas.get(new Key(uniqueName, id));
+  @Nullable WriterSchema findSchema(String uniqueName, int id) {
+    Entry entry = getEntries().get(new Key(uniqueName, id));
+    if (entry == null) {
+      return null;
+    }
+    entry.lastUse.set(useCount.incrementAndGet());
+    return entry.schema;
   }
 
   /** Keeps {@code schema} even if it exceeds the limit by itself. */
-  synchronized void addSchema(String uniqueName, int id, WriterSchema schema) {
-    if (schemas.putIfAbsent(new Key(uniqueName, id), schema) == null) {
-      usedBytes += schema.getMemoryBytes();
+  void addSchema(String uniqueName, int id, WriterSchema schema) {
+    Entry added = new Entry(schema, new AtomicLong(useCount.incrementAndGet()));
+    entries.updateAndGet(previous -> copyWithEntry(previous, new Key(uniqueName, id), added));
+  }
+
+  private Map<Key, Entry> getEntries() {
+    return Objects.requireNonNull(entries.get());
+  }
+
+  private Map<Key, Entry> copyWithEntry(Map<Key, Entry> previous, Key key, Entry added) {
+    Map<Key, Entry> copy = new HashMap<>(previous);
+    copy.remove(key);
+    long usedBytes =
+        added.schema.getMemoryBytes()
+            + copy.values().stream().mapToLong(entry -> entry.schema.getMemoryBytes()).sum();
+    while (usedBytes > limitBytes && !copy.isEmpty()) {
+      Map.Entry<Key, Entry> oldest =
+          Collections.min(
+              copy.entrySet(), Comparator.comparingLong(each -> each.getValue().lastUse.get()));
+      usedBytes -= oldest.getValue().schema.getMemoryBytes();
+      copy.remove(oldest.getKey());
     }
-    Iterator<WriterSchema> oldest = schemas.values().iterator();
-    while (usedBytes > limitBytes && schemas.size() > 1) {
-      usedBytes -= oldest.next().getMemoryBytes();
-      oldest.remove();
-    }
+    copy.put(key, added);
+    return copy;
   }
 }
