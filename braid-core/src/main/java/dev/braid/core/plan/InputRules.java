@@ -28,7 +28,7 @@ public enum InputRules {
 
   /**
    * {@link #V4}, except that an expression under UNNEST fails once it has read too many bytes of
-   * one record.
+   * one record, and that an invalid Avro logical type is ignored.
    */
   V5;
 

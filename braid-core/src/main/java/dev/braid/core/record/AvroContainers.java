@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import dev.braid.core.avro.AvroCursor;
 import dev.braid.core.avro.AvroType;
+import dev.braid.core.plan.InputRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,9 +26,13 @@ final class AvroContainers {
 
   private record FieldMatch(int index, MatchKind kind) {}
 
-  private AvroContainers() {}
+  private final InputRules rules;
 
-  static AvroBinding bindValue(AvroType type, Field field) {
+  AvroContainers(InputRules rules) {
+    this.rules = rules;
+  }
+
+  AvroBinding bindValue(AvroType type, Field field) {
     FieldIndex members = field.members;
     JsonArray array = field.value.array;
     return switch (type.getKind()) {
@@ -44,7 +49,7 @@ final class AvroContainers {
           array == null
               ? bindMismatch(type, field, JsonType.ARRAY)
               : bindArray(type.getChild(0), field, array);
-      default -> AvroScalar.bindScalar(type, field);
+      default -> AvroScalar.bindScalar(type, field, rules);
     };
   }
 
@@ -56,7 +61,7 @@ final class AvroContainers {
   }
 
   /** Branches are bound at their first use, since nested unions have exponentially many paths. */
-  private static AvroBinding bindUnion(AvroType type, Field field) {
+  private AvroBinding bindUnion(AvroType type, Field field) {
     @Nullable AvroBinding[] branches = new AvroBinding[type.getChildCount()];
     return (cursor, depth) -> {
       int index = cursor.readIndex(branches.length);
@@ -69,7 +74,7 @@ final class AvroContainers {
     };
   }
 
-  private static AvroBinding bindRecord(AvroType type, Field field, FieldIndex members) {
+  private AvroBinding bindRecord(AvroType type, Field field, FieldIndex members) {
     @Nullable AvroBinding[] bindings = new AvroBinding[type.getChildCount()];
     matchFields(type, members)
         .forEach(
@@ -130,7 +135,7 @@ final class AvroContainers {
     };
   }
 
-  private static AvroBinding bindMap(AvroType valueType, Field field, FieldIndex members) {
+  private AvroBinding bindMap(AvroType valueType, Field field, FieldIndex members) {
     Map<Field, AvroBinding> bindings = new HashMap<>();
     return (cursor, depth) -> {
       for (long count = cursor.readBlockCount(depth);

@@ -6,6 +6,7 @@ import dev.braid.core.avro.AvroCursor;
 import dev.braid.core.avro.AvroType;
 import dev.braid.core.avro.MalformedAvroException;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -24,10 +25,12 @@ final class AvroScalar {
   private static final int MAX_DECIMAL_BYTES = 768;
   private static final int MAX_SCALE = 1000;
   private static final int UUID_BYTES = 16;
+  private static final double DIGITS_PER_BIT = StrictMath.log10(2);
 
   private AvroScalar() {}
 
-  static AvroBinding bindScalar(AvroType type, Field field) {
+  static AvroBinding bindScalar(AvroType type, Field field, InputRules rules) {
+    String logicalType = findLogicalType(type, rules);
     Value value = field.value;
     return switch (type.getKind()) {
       case NULL -> (cursor, depth) -> field.setJsonType(JsonType.NULL);
@@ -36,7 +39,7 @@ final class AvroScalar {
             value.setBoolean(cursor.readBoolean());
             field.setJsonType(JsonType.BOOLEAN);
           };
-      case INT, LONG -> bindInteger(type, field);
+      case INT, LONG -> bindInteger(type, logicalType, field);
       // Double.toString differs between releases of the JDK. Jackson's has the shortest digits.
       case FLOAT ->
           (cursor, depth) -> {
@@ -57,8 +60,35 @@ final class AvroScalar {
             field.setJsonType(isValid ? JsonType.STRING : JsonType.INVALID_UTF8);
           };
       case ENUM -> bindEnum(type, field);
-      default -> bindBinary(type, field);
+      default -> bindBinary(type, logicalType, field);
     };
+  }
+
+  /** Returns the empty string for none. Avro's specification has readers ignore an invalid one. */
+  private static String findLogicalType(AvroType type, InputRules rules) {
+    String name = type.findAttribute("logicalType") instanceof String text ? text : "";
+    boolean isValid =
+        switch (name) {
+          case "date", "time-millis" -> type.getKind() == Schema.Type.INT;
+          case "decimal" -> hasValidPrecision(type);
+          case "big-decimal" -> type.getKind() == Schema.Type.BYTES;
+          case "uuid" -> true;
+          default -> type.getKind() == Schema.Type.LONG;
+        };
+    return isValid || !rules.isAtLeast(InputRules.V5) ? name : "";
+  }
+
+  private static boolean hasValidPrecision(AvroType decimal) {
+    int scale = parseScale(decimal.findAttribute("scale"));
+    double maxPrecision =
+        decimal.getKind() == Schema.Type.FIXED
+            ? (8.0 * decimal.getFixedSize() - 1) * DIGITS_PER_BIT
+            : Double.POSITIVE_INFINITY;
+    return decimal.findAttribute("precision") instanceof Integer precision
+        && precision > 0
+        && precision <= maxPrecision
+        && scale >= 0
+        && scale <= precision;
   }
 
   private static AvroBinding bindEnum(AvroType type, Field field) {
@@ -70,9 +100,9 @@ final class AvroScalar {
     };
   }
 
-  private static AvroBinding bindInteger(AvroType type, Field field) {
+  private static AvroBinding bindInteger(AvroType type, String logicalType, Field field) {
     boolean isLong = type.getKind() == Schema.Type.LONG;
-    LogicalType timeType = findTimeType(type);
+    LogicalType timeType = findTimeType(type, logicalType);
     ColumnType columnType = field.column.type();
     boolean isMillis = new LogicalType.EpochTime(ChronoUnit.MILLIS).equals(timeType);
     if (columnType == ColumnType.BIGINT || (columnType == ColumnType.TIMESTAMP && isMillis)) {
@@ -97,8 +127,8 @@ final class AvroScalar {
   }
 
   /** Kafka Connect's converter names Debezium's types only in the attribute connect.name. */
-  private static @Nullable LogicalType findTimeType(AvroType type) {
-    return switch (String.valueOf(type.findAttribute("logicalType"))) {
+  private static @Nullable LogicalType findTimeType(AvroType type, String logicalType) {
+    return switch (logicalType) {
       case "date" -> new LogicalType.EpochTime(ChronoUnit.DAYS);
       case "timestamp-millis", "local-timestamp-millis" ->
           new LogicalType.EpochTime(ChronoUnit.MILLIS);
@@ -122,17 +152,17 @@ final class AvroScalar {
     void storeContent(byte[] bytes, int start, int end);
   }
 
-  private static AvroBinding bindBinary(AvroType type, Field field) {
+  private static AvroBinding bindBinary(AvroType type, String logicalType, Field field) {
     int fixedSize = type.getKind() == Schema.Type.FIXED ? type.getFixedSize() : -1;
-    BinaryConversion conversion = selectConversion(type, fixedSize, field);
+    BinaryConversion conversion = selectConversion(type, logicalType, fixedSize, field);
     return (cursor, depth) -> {
       int start = fixedSize < 0 ? cursor.skipSizedBytes() : cursor.skipBytes(fixedSize);
       conversion.storeContent(cursor.getBytes(), start, cursor.getPosition());
     };
   }
 
-  private static BinaryConversion selectConversion(AvroType type, int fixedSize, Field field) {
-    Object logicalType = type.findAttribute("logicalType");
+  private static BinaryConversion selectConversion(
+      AvroType type, String logicalType, int fixedSize, Field field) {
     if ("decimal".equals(logicalType)) {
       int scale = parseScale(type.findAttribute("scale"));
       return (bytes, start, end) -> setDecimal(field, bytes, start, end, scale);

@@ -6,6 +6,7 @@ import dev.braid.core.avro.MalformedAvroException;
 import dev.braid.core.avro.WriterSchema;
 import dev.braid.core.avro.WriterSchemas;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.SourceColumn;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class AvroScanner {
   private static final int MAX_CACHED_TYPE_BYTES = 1 << 20;
 
   private final FieldIndex topLevelFields;
+  private final AvroContainers containers;
 
   /** Stands for the record itself. */
   private final Field root;
@@ -35,7 +37,8 @@ final class AvroScanner {
   private long cachedTypeBytes;
   private WriterSchemas schemas = WriterSchemas.NONE;
 
-  AvroScanner(FieldIndex topLevelFields) {
+  AvroScanner(FieldIndex topLevelFields, InputRules rules) {
+    this.containers = new AvroContainers(rules);
     this.topLevelFields = topLevelFields;
     root = new Field(new SourceColumn("record", ColumnType.VARCHAR, true), 0, topLevelFields);
   }
@@ -90,7 +93,7 @@ final class AvroScanner {
         cachedTypeBytes = 0;
       }
       cachedTypeBytes += type.getMemoryBytes();
-      binding = AvroContainers.bindValue(type, field);
+      binding = containers.bindValue(type, field);
       bindings.put(type, binding);
     }
     return binding;

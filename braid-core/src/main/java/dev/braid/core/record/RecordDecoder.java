@@ -77,7 +77,7 @@ final class RecordDecoder {
     converter =
         new FieldConverter(
             source, rules, rules.isAtLeast(InputRules.V3) || plan.prefersCompactDates());
-    avroScanner = source.readsAvro() ? new AvroScanner(topLevelFields) : null;
+    avroScanner = source.readsAvro() ? new AvroScanner(topLevelFields, rules) : null;
     envelope =
         rules == InputRules.V1 || source.readsAvro()
             ? null

@@ -123,6 +123,35 @@ class AvroScannerTest {
     assertThat(decoder.decodeRecord(encodeJson(schema, "{'v':" + value + "}"))).isEqualTo(expected);
   }
 
+  /** Stored views keep the earlier result, because a replay needs it (R1). */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'int','logicalType':'timestamp-millis' | 1799238000 | TIMESTAMP | 2027-01-06T12:20:00Z | 1970-01-21T19:47:18Z
+          'long','logicalType':'date' | 1799238000000 | TIMESTAMP | 2027-01-06T12:20:00Z | invalid
+          'long','logicalType':'time-millis' | 44400000 | VARCHAR | 44400000 | 12:20:00
+          'int','logicalType':'time-micros' | 1000000 | VARCHAR | 1000000 | 00:00:01
+          'bytes','logicalType':'decimal','scale':2 | 'a' | VARCHAR | YQ== | 0.97
+          'bytes','logicalType':'decimal','precision':1,'scale':2 | 'a' | DECIMAL | invalid | 0.97
+          'bytes','logicalType':'decimal','precision':9,'scale':'2' | 'a' | VARCHAR | YQ== | invalid
+          'fixed','name':'f','size':1,'logicalType':'decimal','precision':3 | 'a' | VARCHAR | YQ== | 97
+          'fixed','name':'f','size':1,'logicalType':'decimal','precision':2 | 'a' | VARCHAR | 97 | 97
+          """)
+  void invalidLogicalTypeIsIgnored(
+      String type, String value, ColumnType columnType, String expected, String expectedUnderV4)
+      throws IOException {
+    String schema = formatRecordSchema("{'type':" + type + "}");
+    byte[] record = encodeJson(schema, "{'v':" + value + "}");
+    SourceColumn column = createColumn("v", columnType);
+
+    assertThat(new TestDecoder(schema, column).decodeRecord(record)).isEqualTo(expected);
+    assertThat(new TestDecoder(InputRules.V4, schema, column).decodeRecord(record))
+        .isEqualTo(expectedUnderV4);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -311,13 +340,17 @@ class AvroScannerTest {
     private final RecordDecoder decoder;
 
     TestDecoder(String schema, SourceColumn... columns) {
+      this(InputRules.V5, schema, columns);
+    }
+
+    TestDecoder(InputRules rules, String schema, SourceColumn... columns) {
       this.columns = List.of(columns);
       SourcePlan source = new SourcePlan("s", "k", "t", this.columns, false);
       decoder =
           new RecordDecoder(
               new JobPlan(
                   source.withSchemaRegistryUrl(schema == null ? null : "r"), List.of(), List.of()),
-              InputRules.V4);
+              rules);
       if (schema != null) {
         decoder.setSchemas(
             WriterSchemas.NONE.withSchema(
