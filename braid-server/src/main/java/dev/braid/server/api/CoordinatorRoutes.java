@@ -45,6 +45,7 @@ public final class CoordinatorRoutes {
   private final CoordinatorAccess access;
   private final Supplier<ClusterState> clusterState;
   private final NodeClient client;
+  private final CompletedBackups completedBackups = new CompletedBackups();
   private final JobDirectory directory;
   private final TopicAdministrator topics;
   private final Executor submissionExecutor;
@@ -202,7 +203,7 @@ public final class CoordinatorRoutes {
   private CompletableFuture<Response> backUpJob(Request request) {
     long requestId = JobBackup.getRequestId(request);
     return captureJob(request.getSegment(Routes.JOB))
-        .thenCompose(job -> new JobBackup(client).pollBackup(job, requestId));
+        .thenCompose(job -> new JobBackup(client, completedBackups).pollBackup(job, requestId));
   }
 
   private CompletableFuture<Response> rescaleJob(Request request) {

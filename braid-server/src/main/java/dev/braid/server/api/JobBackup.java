@@ -11,21 +11,19 @@ import dev.braid.server.http.Request;
 import dev.braid.server.http.RequestTarget;
 import dev.braid.server.http.Response;
 import io.netty.handler.codec.http.HttpMethod;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Asks a job's workers for a backup of every task, and reports how far they are. It stores nothing.
  */
-record JobBackup(NodeClient client) {
+record JobBackup(NodeClient client, CompletedBackups completed) {
   static final String REQUEST_ID = "request_id";
 
   /** Every JSON parser reads numbers up to this exactly. */
@@ -71,8 +69,7 @@ record JobBackup(NodeClient client) {
         .sendToNodes(workers, HttpMethod.POST, target, WORKER_TIMEOUT, int[].class)
         .thenApply(
             replies -> {
-              Set<Integer> completeTasks =
-                  replies.stream().flatMapToInt(Arrays::stream).boxed().collect(Collectors.toSet());
+              IntSet completeTasks = completed.addReplies(job.id(), requestId, replies);
               List<TaskStatus> pending =
                   tasks.stream()
                       .filter(task -> !completeTasks.contains(task.task().pack()))

@@ -15,6 +15,9 @@ final class BackupSchedule {
 
   private static final int POSTPONEMENTS_PER_INTERVAL = 4;
 
+  /** A refresh begins at its phase, and its stored time is in milliseconds. */
+  private static final long PHASE_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private final StoreContext context;
   private final long baseIntervalNanos;
   private final long spreadNanos;
@@ -40,6 +43,9 @@ final class BackupSchedule {
       if (manifest.checkpoint() == null) {
         long periodNanos = Math.max(baseIntervalNanos / FIRST_INTERVAL_DIVISOR, spreadNanos);
         firstDueNanos = computeDueNanos(Math.max(1, periodNanos));
+      } else if (refreshedNanos < dueNanos - intervalNanos - PHASE_TOLERANCE_NANOS) {
+        // The last phase has passed while the task was down, or before its refresh had ended.
+        firstDueNanos = context.getNanos();
       }
     }
   }

@@ -163,6 +163,27 @@ class BackupTest {
   }
 
   @Test
+  void refreshThatWasDueDuringAnOutageFollowsTheRestart() {
+    worker.backupRefreshCount = 1;
+    TestTask task = createFilledTask();
+    completeBackup(task);
+    // After these steps, the last periodic refresh is at most a step old.
+    long stepNanos = INTERVAL_NANOS / 100;
+    loop.runFor(2 * INTERVAL_NANOS);
+    do {
+      loop.runFor(stepNanos);
+    } while (task.store.getBackup().getAgeNanos() > stepNanos);
+    task.close();
+    loop.runFor(INTERVAL_NANOS + INTERVAL_NANOS / 10);
+
+    TestTask successor = worker.restoreTask();
+    successor.repeatCheckpoints(2, 0, 10);
+    loop.runFor(INTERVAL_NANOS / 10);
+
+    assertThat(successor.store.getBackup().getAgeNanos()).isLessThan(INTERVAL_NANOS / 5);
+  }
+
+  @Test
   void aTaskThatRestartsEveryMinuteGetsAPeriodicBackup() {
     worker.backupRefreshCount = 1;
     for (int minute = 0; minute < 11; minute++) {
