@@ -7,8 +7,13 @@ public interface TaskStateCopy {
 
   /** Derives the metadata of the copy. It runs off the event loop. */
   interface MetadataConverter {
-    /** {@code original} is null if the task has neither a readable checkpoint nor a backup. */
-    byte[] convertMetadata(byte @Nullable [] original);
+    /**
+     * Returns the metadata of the base.
+     *
+     * @param original null if the task has neither a readable checkpoint nor a backup
+     * @param isFromParent whether {@code original} is that of the task's {@link ParentStore}
+     */
+    byte[] convertMetadata(byte @Nullable [] original, boolean isFromParent);
   }
 
   /** Does what is due, and returns the time of the next call. Throws if the copy has failed. */

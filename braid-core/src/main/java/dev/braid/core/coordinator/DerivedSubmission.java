@@ -191,7 +191,7 @@ public record DerivedSubmission(
   private JobTopology deriveTopology(
       JobTopology stored, List<JobOrigin.Finding> findings, int id, String uniqueName) {
     JobTopology job =
-        adoptPlan(stored.deriveSelfContainedJob(), plan, results)
+        adoptPlan(stored.deriveContinuedJob(), plan, results)
             .withPartitionsOf(input.createLayout());
     return new JobTopology(
         id,

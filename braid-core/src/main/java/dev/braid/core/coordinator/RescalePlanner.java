@@ -113,6 +113,7 @@ final class RescalePlanner {
   /** A stop's outcome covers only the tasks that it has seen, so a rescale pauses during a stop. */
   static boolean isRescaling(JobState job) {
     return job.getTopology().parallelism().rescale() != null
+        && !job.getTopology().awaitsStart()
         && job.isReadingInput()
         && job.getDefinition().stop() == null;
   }

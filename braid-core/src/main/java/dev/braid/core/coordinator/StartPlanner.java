@@ -1,8 +1,10 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.origin.InputInspector;
 import dev.braid.core.origin.StartPreparation;
 import dev.braid.core.placement.ClusterState;
@@ -12,7 +14,9 @@ import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.state.object.ObjectStore;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +77,13 @@ final class StartPlanner {
       if (preparation != null && preparation.isFor(job.getTopology())) {
         previous.remove(job.getId());
       } else {
-        preparation = new StartPreparation(job.getTopology(), store, inspector, clock);
+        preparation =
+            new StartPreparation(
+                job.getTopology(),
+                collectFrozenRecords(draft.getState(), job.getTopology()),
+                store,
+                inspector,
+                clock);
       }
       preparationsByJobId.put(job.getId(), preparation);
       StartPreparation.Plan plan = preparation.pollPlan();
@@ -82,6 +92,24 @@ final class StartPlanner {
       }
     }
     previous.values().forEach(StartPreparation::close);
+  }
+
+  /**
+   * A rescale divides the counts of expired events at the owners' recorded horizons (R16), so a job
+   * that takes one over needs the records of the original.
+   */
+  private static Map<TaskId, CheckpointRecord> collectFrozenRecords(
+      ClusterState state, JobTopology job) {
+    if (job.parallelism().rescale() == null) {
+      return Map.of();
+    }
+    String originalName = Objects.requireNonNull(job.origin()).uniqueName();
+    return state.getJobs().stream()
+        .filter(original -> original.getTopology().uniqueName().equals(originalName))
+        .flatMap(original -> original.listPlacements().stream())
+        .filter(
+            owner -> job.sealsWindows(owner.task()) && !job.parallelism().awaitsSplit(owner.task()))
+        .collect(Collectors.toMap(TaskPlacement::task, TaskPlacement::checkpoints));
   }
 
   /** An epoch that has only copied has published nothing, so its successor needs no fence (R6). */
@@ -93,7 +121,10 @@ final class StartPlanner {
     draft.putJob(JobDefinition.of(plan.job(), JobDefinition.Phase.RUNNING));
     for (TaskPlacement placement : job.listPlacements()) {
       draft.putTask(
-          placement.withEpoch(Math.max(placement.epoch(), plan.highestEpoch()) + EPOCH_INCREMENT));
+          placement
+              .withEpoch(Math.max(placement.epoch(), plan.highestEpoch()) + EPOCH_INCREMENT)
+              .withCheckpoints(
+                  plan.frozenRecords().getOrDefault(placement.task(), placement.checkpoints())));
     }
   }
 }

@@ -40,7 +40,7 @@ final class BaseCopyRunner {
 
   /** Returns the time of the next call. */
   long step(long nowNanos) {
-    if (task.kind() == TaskKind.SINK) {
+    if (task.kind() == TaskKind.SINK || job.parallelism().awaitsSplit(task)) {
       return Clock.NEVER;
     }
     long retryNanos = schemaCopy == null ? Clock.NEVER : schemaCopy.step(nowNanos);
@@ -70,7 +70,10 @@ final class BaseCopyRunner {
         origin.kind() == JobOrigin.Kind.JOB
             ? BaseStores.specifyStore(job.deriveOriginal(), task)
             : null,
-        metadata -> BaseMetadata.convertMetadata(metadata, job, task),
+        (metadata, isFromParent) ->
+            isFromParent
+                ? BaseMetadata.convertParentMetadata(Objects.requireNonNull(metadata), job, task)
+                : BaseMetadata.convertMetadata(metadata, job, task),
         requestStep);
   }
 }

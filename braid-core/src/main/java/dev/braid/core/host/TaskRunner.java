@@ -125,7 +125,10 @@ final class TaskRunner {
                 placement.getTopology(), assignment.task(), assignment.epoch())
             .parallelism();
     this.layoutGeneration = placement.getTopology().getLayoutGeneration(assignment.task());
-    this.parentPreload = parallelism.awaitsSplit(assignment.task()) ? createParentPreload() : null;
+    this.parentPreload =
+        baseCopy == null && parallelism.awaitsSplit(assignment.task())
+            ? createParentPreload()
+            : null;
     sendReport();
   }
 

@@ -407,15 +407,19 @@ public record JobTopology(
         .withRepairs(input.topicId(), results, rescale.selectParentRepairs(repairs));
   }
 
-  /** Returns the job without its current rescale, such that no task needs another one's objects. */
-  public JobTopology deriveSelfContainedJob() {
+  /**
+   * Returns the tasks of a job that starts from this one's state. From the first split until the
+   * children are independent, it takes over the rescale, since only they have the newest events.
+   */
+  public JobTopology deriveContinuedJob() {
     Rescale rescale = parallelism.rescale();
     if (rescale == null) {
       return this;
     }
-    return rescale.areChildrenIndependent()
-        ? withParallelism(parallelism.withRescale(parallelism.aggregateCount(), null))
-        : deriveParentJob();
+    if (rescale.areChildrenIndependent()) {
+      return withParallelism(parallelism.withRescale(parallelism.aggregateCount(), null));
+    }
+    return rescale.countSplitParents() == 0 ? deriveParentJob() : this;
   }
 
   /**

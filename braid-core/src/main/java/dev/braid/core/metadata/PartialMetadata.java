@@ -1,6 +1,7 @@
 package dev.braid.core.metadata;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.routing.KeyRouter;
 import org.jspecify.annotations.Nullable;
@@ -20,15 +21,18 @@ public record PartialMetadata(
     implements ReceiverMetadata {
   static PartialMetadata createInitial(JobTopology job, TaskId task) {
     boolean hasRetention = job.plan().views().get(task.stage()).findExpiringWindow().isPresent();
+    Rescale rescale = job.parallelism().rescale();
+    boolean countsByParent =
+        hasRetention
+            && rescale != null
+            && new KeyRouter(job).listOwners(task).stream().noneMatch(rescale::isSplit);
     return new PartialMetadata(
         StoredCursors.INITIAL,
         StoredChangeLog.EMPTY,
         /* mayPrecedeLostState= */ false,
         hasRetention
             ? StoredPartialExpiry.createInitial(
-                new KeyRouter(job.parallelism().rescale() == null ? job : job.deriveParentJob())
-                    .listOwners(task)
-                    .size())
+                new KeyRouter(countsByParent ? job.deriveParentJob() : job).listOwners(task).size())
             : null);
   }
 

@@ -1,10 +1,13 @@
 package dev.braid.core.origin;
 
+import dev.braid.base.bytes.FormatException;
 import dev.braid.core.connector.OffsetRanges;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.metadata.ChildMetadata;
 import dev.braid.core.metadata.KeyList;
 import dev.braid.core.metadata.MetadataCodec;
 import dev.braid.core.metadata.OwnerMetadata;
@@ -56,15 +59,29 @@ public final class BaseMetadata {
     } else if (metadata instanceof PartialMetadata partial && partial.expiry() != null) {
       // These copies of an owner's expiry may be later than its base.
       Arrays.fill(partial.expiry().backups(), null);
-      // The original may have been cancelled during a rescale.
+      List<TaskId> owners = new KeyRouter(job).listOwners(task);
+      Rescale rescale = job.parallelism().rescale();
+      if (rescale != null
+          && partial.expiry().horizons().length < owners.size()
+          && owners.stream().anyMatch(rescale::isSplit)) {
+        throw new FormatException("it precedes the backup that its task wrote for the split");
+      }
+      // The original may have been cancelled during a rescale, before its first split.
       metadata =
           new PartialMetadata(
               partial.cursors(),
               partial.changeLog(),
               partial.mayPrecedeLostState(),
-              partial.expiry().mergeChildren(new KeyRouter(job).listOwners(task).size()));
+              partial.expiry().mergeChildren(owners.size()));
     }
     return MetadataCodec.encodeMetadata(metadata);
+  }
+
+  /** Returns the encoded base of {@code child}, given the metadata of the original's parent. */
+  public static byte[] convertParentMetadata(byte[] parent, JobTopology job, TaskId child) {
+    return MetadataCodec.encodeMetadata(
+        convertOwner(
+            ChildMetadata.decodeMetadata(parent, job.deriveOriginal(), child), job, child));
   }
 
   /**

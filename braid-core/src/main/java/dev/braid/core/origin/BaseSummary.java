@@ -10,6 +10,7 @@ import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.job.Repairs;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.RuleSwitches;
 import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
@@ -22,10 +23,12 @@ import dev.braid.core.metadata.SourceMetadata;
 import dev.braid.core.metadata.StoredCursors;
 import dev.braid.core.metadata.TaskMetadata;
 import dev.braid.core.routing.KeyRouter;
+import dev.braid.state.CheckpointId;
 import dev.braid.state.Horizon;
 import dev.braid.state.format.Manifest;
 import dev.braid.state.format.SortedRunWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +73,8 @@ final class BaseSummary {
               .mapToObj(partition -> new PartitionCoverage(new PartitionGaps(group, partition)))
               .toList());
     }
+    Rescale rescale = job.parallelism().rescale();
+    highestEpoch = rescale == null ? 0 : Collections.max(rescale.firstEpochs().values());
     for (JobOrigin.Finding finding : origin.findings()) {
       // The original may have published truncated records that no checkpoint covers.
       LogPosition lastRead = finding.lastRead();
@@ -87,7 +92,7 @@ final class BaseSummary {
       getCoverage(task).recordSource(source);
       return;
     }
-    if (isEmptyBase(checkpoint) && new KeyRouter(job).mayHaveSplitExpiry(task)) {
+    if (isEmptyBase(task, checkpoint) && new KeyRouter(job).mayHaveSplitExpiry(task)) {
       tasksWithLostCounts.add(task);
     }
     if (lacksImportedRows(task, checkpoint)) {
@@ -102,12 +107,19 @@ final class BaseSummary {
     if (metadata instanceof OwnerMetadata owner && owner.expiry() != null) {
       sealedMillis.put(task.pack(), owner.expiry().sealedMillis());
     } else if (metadata instanceof PartialMetadata partial && partial.expiry() != null) {
-      int[] owners =
-          new KeyRouter(job).listOwners(task).stream().mapToInt(TaskId::pack).sorted().toArray();
-      for (int edge = 0; edge < owners.length; edge++) {
-        discardedMillis.merge(owners[edge], partial.expiry().horizons()[edge], Math::max);
+      List<TaskId> owners = new KeyRouter(job).listOwners(task);
+      // During a rescale, the task may have only a horizon for each parent.
+      long[] horizons = partial.expiry().horizons();
+      for (int edge = 0; edge < owners.size(); edge++) {
+        recordDiscardedWindows(
+            job.parallelism().findCurrentOwner(owners.get(edge)), horizons[edge % horizons.length]);
       }
     }
+  }
+
+  /** Records that the windows of {@code owner} up to {@code horizonMillis} must stay expired. */
+  void recordDiscardedWindows(TaskId owner, long horizonMillis) {
+    discardedMillis.merge(owner.pack(), horizonMillis, Math::max);
   }
 
   /**
@@ -118,14 +130,19 @@ final class BaseSummary {
     return origin.kind() != JobOrigin.Kind.IMPORT
         && task.kind() == TaskKind.AGGREGATE
         && origin.importedViews().contains(task.stage())
-        && isEmptyBase(checkpoint);
+        && isEmptyBase(task, checkpoint);
   }
 
-  private static boolean isEmptyBase(Manifest checkpoint) {
-    return checkpoint.id().equals(SortedRunWriter.BASE_ID) && checkpoint.listSections().isEmpty();
+  private boolean isEmptyBase(TaskId task, Manifest checkpoint) {
+    int epoch =
+        job.inheritsState(task)
+            ? Objects.requireNonNull(job.parallelism().rescale()).getFirstChildEpoch(task)
+            : SortedRunWriter.BASE_ID.epoch();
+    return checkpoint.id().equals(new CheckpointId(epoch, SortedRunWriter.BASE_ID.sequence()))
+        && checkpoint.listSections().isEmpty();
   }
 
-  /** Returns the highest epoch that has written a base checkpoint. */
+  /** See {@link StartPreparation.Plan}. */
   int getHighestEpoch() {
     return highestEpoch;
   }

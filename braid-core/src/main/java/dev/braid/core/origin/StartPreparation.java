@@ -3,6 +3,7 @@ package dev.braid.core.origin;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -12,6 +13,7 @@ import dev.braid.state.format.ObjectName;
 import dev.braid.state.object.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,14 +37,18 @@ public final class StartPreparation {
    * The outcome.
    *
    * @param job has an origin that is started or refused
-   * @param highestEpoch the highest epoch that has written a base checkpoint
+   * @param highestEpoch the highest epoch that has written a base checkpoint, or that the job's
+   *     rescale names
+   * @param frozenRecords the checkpoint records that the job takes over with a rescale
    */
-  public record Plan(JobTopology job, int highestEpoch) {}
+  public record Plan(
+      JobTopology job, int highestEpoch, Map<TaskId, CheckpointRecord> frozenRecords) {}
 
   private final JobTopology job;
   private final ObjectStore store;
   private final InputInspector inspector;
   private final Clock clock;
+  private final Map<TaskId, CheckpointRecord> frozenRecords;
   private final BaseSummary summary;
   private final Deque<TaskId> unreadTasks = new ArrayDeque<>();
   private int requestCount;
@@ -50,15 +56,29 @@ public final class StartPreparation {
   private boolean isClosed;
   private @Nullable Plan plan;
 
+  /**
+   * {@code frozenRecords} has the original's record of each owner whose horizon a rescale has
+   * frozen.
+   */
   public StartPreparation(
-      JobTopology job, ObjectStore store, InputInspector inspector, Clock clock) {
+      JobTopology job,
+      Map<TaskId, CheckpointRecord> frozenRecords,
+      ObjectStore store,
+      InputInspector inspector,
+      Clock clock) {
     this.job = job;
     this.store = store;
     this.inspector = inspector;
     this.clock = clock;
+    this.frozenRecords = frozenRecords;
     this.summary = new BaseSummary(job);
+    frozenRecords.forEach(
+        (owner, record) ->
+            summary.recordDiscardedWindows(owner, record.getRecordedHorizonMillis()));
     this.nextRequestNanos = clock.getNanos();
-    job.listTasks().stream().filter(task -> task.kind() != TaskKind.SINK).forEach(unreadTasks::add);
+    job.listTasks().stream()
+        .filter(task -> task.kind() != TaskKind.SINK && !job.parallelism().awaitsSplit(task))
+        .forEach(unreadTasks::add);
   }
 
   /** Sends the requests that are due, and returns the plan once it exists. */
@@ -146,7 +166,8 @@ public final class StartPreparation {
                 plan =
                     new Plan(
                         summary.planStart(answers, clock.getWallMillis()),
-                        summary.getHighestEpoch()),
+                        summary.getHighestEpoch(),
+                        frozenRecords),
             failure -> handleFailure("get the offsets of the input topic", failure)));
   }
 

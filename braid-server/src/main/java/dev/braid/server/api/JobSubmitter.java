@@ -199,7 +199,7 @@ final class JobSubmitter {
   private DerivedSubmission prepareDerivedJob(
       SubmitRequest request, OriginRequest origin, ClusterSnapshot cluster) throws TopicException {
     JobTopology original = origin.findOriginal(request.name(), cluster.jobs());
-    checkParallelism(request, original.deriveSelfContainedJob());
+    checkParallelism(request, original.deriveContinuedJob());
     JobPlan plan = DerivedSubmission.matchPlan(original, request.plan());
     requireWorkers(cluster);
     InputTopic input =
@@ -212,7 +212,7 @@ final class JobSubmitter {
             plan,
             plan.listActiveSinks().stream().map(plan.sinks()::get).toList(),
             input,
-            original.deriveSelfContainedJob().parallelism().aggregateCount(),
+            original.deriveContinuedJob().parallelism().aggregateCount(),
             cluster);
     // A dropped sink keeps the entry of the original, which nothing uses.
     List<ResultTopic> results =

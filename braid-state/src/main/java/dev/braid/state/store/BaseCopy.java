@@ -2,6 +2,8 @@ package dev.braid.state.store;
 
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.PermanentFailureException;
+import dev.braid.state.CheckpointId;
+import dev.braid.state.ParentStore;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.TaskStateCopy;
 import dev.braid.state.format.BackupManifest;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>Several epochs may copy at once. They write equal contents under equal names, and the one that
  * creates the backup manifest decides the base. So none has to be fenced, and a successor continues
  * the work.
+ *
+ * <p>The base of a child may reference objects of its parent (R16). Their copies go to the prefixes
+ * of the new job's parent, which the siblings share.
  */
 final class BaseCopy implements TaskStateCopy {
 
@@ -112,8 +117,8 @@ final class BaseCopy implements TaskStateCopy {
     return Objects.requireNonNull(original);
   }
 
-  private byte[] convertMetadata(byte @Nullable [] metadata) {
-    return Objects.requireNonNull(converter).convertMetadata(metadata);
+  private byte[] convertMetadata(byte @Nullable [] metadata, boolean isFromParent) {
+    return Objects.requireNonNull(converter).convertMetadata(metadata, isFromParent);
   }
 
   /** The backup's checkpoint object counts without its manifest too, which may be damaged. */
@@ -178,23 +183,48 @@ final class BaseCopy implements TaskStateCopy {
 
   private Base convertCheckpoint(ObjectName name, byte[] content) {
     Manifest stored = CheckpointObject.decodeManifest(name, content);
-    if (stored.stateName() != null && !stored.stateName().equals(getOriginal().stateName())) {
+    String expectedName = getOriginal().getStateName(name.epoch());
+    if (stored.stateName() != null && !stored.stateName().equals(expectedName)) {
       throw new FormatException(
-          "it belongs to %s, not to %s".formatted(stored.stateName(), getOriginal().stateName()));
+          "it belongs to %s, not to %s".formatted(stored.stateName(), expectedName));
     }
     Manifest manifest =
         stored
-            .withMetadata(convertMetadata(stored.metadata()))
+            .withMetadata(
+                convertMetadata(stored.metadata(), getOriginal().isInherited(name.epoch())))
             .withStateName(context.specification.stateName());
-    return new Base(manifest, CheckpointObject.replaceManifest(content, manifest));
+    return createBase(manifest, CheckpointObject.replaceManifest(content, manifest));
   }
 
   private Base createEmptyBase() {
     byte[] content =
-        SortedRunWriter.encodeEmptyCheckpoint(context.specification, convertMetadata(null));
-    return new Base(
+        SortedRunWriter.encodeEmptyCheckpoint(
+            context.specification, convertMetadata(null, /* isFromParent= */ false));
+    return createBase(
         CheckpointObject.decodeManifest(ObjectName.ofCheckpoint(SortedRunWriter.BASE_ID), content),
         content);
+  }
+
+  /**
+   * Siblings have different metadata, so a checkpoint with an inherited id gets a checkpoint object
+   * of the child's first epoch, which references the same sections.
+   */
+  private Base createBase(Manifest manifest, byte[] content) {
+    ParentStore parent = context.specification.parent();
+    if (parent == null || !context.specification.isInherited(manifest.id().epoch())) {
+      return new Base(manifest, content);
+    }
+    CheckpointId id = new CheckpointId(parent.firstChildEpoch(), manifest.id().sequence());
+    Manifest own =
+        new Manifest(
+            id,
+            manifest.lazyWidth(),
+            manifest.residentWidth(),
+            manifest.runs(),
+            manifest.residentSections(),
+            manifest.metadata(),
+            manifest.stateName());
+    return new Base(own, new CheckpointObject(id).encodeObject(own));
   }
 
   private void storeBackup(Base base) {

@@ -40,8 +40,17 @@ public final class LogStructuredStores implements TaskStoreOpener {
       @Nullable StoreSpecification original,
       TaskStateCopy.MetadataConverter converter,
       Runnable requestStep) {
+    StoreEnvironment copyEnvironment =
+        original == null || original.parent() == null
+            ? environment
+            : new StoreEnvironment(
+                new InheritingObjectStore(environment.objects(), original, original.parent()),
+                environment.clock(),
+                environment.random(),
+                environment.background(),
+                environment.resources());
     return BaseCopy.copyOriginal(
-        new StoreContext(environment, specification, requestStep), original, converter);
+        new StoreContext(copyEnvironment, specification, requestStep), original, converter);
   }
 
   @Override

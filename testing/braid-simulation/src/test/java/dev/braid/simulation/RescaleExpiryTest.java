@@ -148,20 +148,51 @@ class RescaleExpiryTest {
     assertWindowsExpireAfterTheRescale();
   }
 
-  @Test
-  void jobFromAnUnfinishedRescaleHasTheExactCountAndCanBeRescaled() {
+  @ParameterizedTest
+  @EnumSource(names = {"FORCE", "CHECKPOINT"})
+  void jobFromAnUnfinishedRescaleHasTheExactCountAndCanBeRescaled(CancelMode mode) {
+    cancelAfterOneSplit(mode);
+    if (mode == CancelMode.CHECKPOINT) {
+      job.simulation
+          .getKafka()
+          .getInputLogs()
+          .forEach(log -> log.deleteRecordsBefore(log.getEndOffset()));
+    }
+
+    continueWith(JobSuccession.startExactly(job));
+    assertWindowsExpireAfterTheRescale();
+    script.beginRescale(12);
+
+    assertWindowsExpireAfterTheRescale();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PARTIAL", "AGGREGATE"})
+  void jobFromAnUnfinishedRescaleWithoutOneTasksStateNamesTheLossAndCompletesIt(TaskKind kind) {
+    cancelAfterOneSplit(CancelMode.CHECKPOINT);
+    StartFromStateTest.deleteState(job, kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner);
+
+    continueWith(JobSuccession.startWithLoss(job));
+
+    assertThat(JobSuccession.listLosses(job))
+        .extracting(StartLoss::cause)
+        .containsOnly(Diagnosis.Kind.EXPIRY_LOST);
+    assertWindowsExpireAfterTheRescale();
+  }
+
+  private void cancelAfterOneSplit(CancelMode mode) {
     var listings = job.holdStoreRequests(job.owner, "list", "/");
     script.beginRescale(4);
     runUntil("a parent is split", () -> script.getRescale().countSplitParents() == 1);
     runFor(10 * SECOND);
     job.simulation.getContext().scheduler().schedule(SECOND, listings::releaseItems);
+    JobSuccession.cancelJob(job, mode);
+  }
 
-    job = JobSuccession.startExactly(job);
+  private void continueWith(ScriptedJob successor) {
+    job = successor;
+    job.simulation.getCheckers().getScope().removeBound();
     script = new RescaleScript(job);
-
-    assertWindowsExpireAfterTheRescale();
-    script.beginRescale(6);
-    assertWindowsExpireAfterTheRescale();
   }
 
   @Test

@@ -386,22 +386,105 @@ class RescaleScheduleTest {
   }
 
   @Test
-  void jobFromAnUnfinishedRescaleHasTheParentsAndCanBeRescaled() {
+  void jobFromARescaleWithoutASplitHasTheParentsAndCanBeRescaled() {
     startJob(options -> {});
-    var writes = holdChildWrites();
     script.beginRescale(4);
-    script.runWithLoadUntil(
-        "both parents are split", () -> script.getRescale().countSplitParents() == 2);
-    job.runWithLoad(SECOND);
 
     job = JobSuccession.startExactly(job);
-    writes.releaseItems();
     job.assertConverges();
 
     assertThat(listOwners(job.simulation.getTopology())).hasSize(2);
     script = new RescaleScript(job);
     script.beginRescale(4);
     script.runWithLoadUntilComplete();
+    job.assertConverges();
+  }
+
+  @Test
+  void jobFromChildrenWithoutACheckpointContinuesTheRescale() {
+    startJob(options -> {});
+    String childPrefix = "/" + job.simulation.getTopology().uniqueName() + "/";
+    var writes =
+        job.simulation
+            .getBucket()
+            .getService()
+            .getInterceptor()
+            .holdItems(
+                request ->
+                    request.operation().equals("put")
+                        && request.target().contains(childPrefix)
+                        && request.target().contains("-of-4/"));
+    script.beginRescale(4);
+    script.runWithLoadUntil(
+        "both parents are split", () -> script.getRescale().countSplitParents() == 2);
+    job.runWithLoad(SECOND);
+
+    ScriptedJob original = job;
+    job = JobSuccession.startExactly(original);
+    writes.dropItems();
+    JobSuccession.cancelJob(original, CancelMode.DELETE_STATE);
+
+    assertSuccessorCompletesTheRescale();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobFromACancelledRescaleNeedsNoInputThatWasRead(boolean isChained) {
+    ScriptedJob original = cancelAfterOneSplit();
+    job.simulation
+        .getKafka()
+        .getInputLogs()
+        .forEach(log -> log.deleteRecordsBefore(log.getEndOffset()));
+
+    job = JobSuccession.startExactly(original);
+    JobSuccession.cancelJob(original, CancelMode.DELETE_STATE);
+    if (isChained) {
+      job = JobSuccession.startExactly(job);
+    }
+
+    assertSuccessorCompletesTheRescale();
+  }
+
+  @Test
+  void jobFromACancelledRescaleReplaysAChildWithoutAnyState() {
+    ScriptedJob original = cancelAfterOneSplit();
+    JobTopology stored = script.getStoredTopology();
+    for (JobTopology topology : List.of(stored, stored.deriveParentJob())) {
+      TaskId owner = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+      Stream.of(topology.getStoragePrefix(owner), topology.getBackupPrefix(owner))
+          .flatMap(prefix -> job.simulation.getBucket().listObjects(prefix).stream())
+          .forEach(object -> job.simulation.getBucket().corruptObject(object.name()));
+    }
+
+    job = JobSuccession.startExactly(original);
+
+    assertSuccessorCompletesTheRescale();
+  }
+
+  /**
+   * The children of the other parent than {@code job.owner} have counted events since the split.
+   */
+  private ScriptedJob cancelAfterOneSplit() {
+    startJob(options -> {});
+    var listings = job.holdStoreRequests(job.owner, "list", "/");
+    script.beginRescale(4);
+    script.runWithLoadUntil(
+        "a parent is split", () -> script.getRescale().countSplitParents() == 1);
+    job.runWithLoad(2 * SECOND);
+    job.simulation.getContext().scheduler().schedule(SECOND, listings::releaseItems);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    assertThat(script.getRescale().countSplitParents()).isOne();
+    return job;
+  }
+
+  private void assertSuccessorCompletesTheRescale() {
+    script = new RescaleScript(job);
+    job.simulation.getCheckers().getScope().removeBound();
+    script.runWithLoadUntilComplete();
+    job.assertConverges();
+    assertThat(listOwners(job.simulation.getTopology())).hasSize(4);
+    job.faults.crashCluster();
+    job.faults.healCluster();
     job.assertConverges();
   }
 

@@ -135,7 +135,7 @@ public final class LocalRecoveryChecker {
 
   /**
    * A task that copies its base may also read the objects of the same task of the {@code original}
-   * job.
+   * job. A child shares the prefixes of its parent in each job.
    */
   public static void checkCopyRequest(
       StoreSpecification store,
@@ -144,7 +144,15 @@ public final class LocalRecoveryChecker {
     boolean isRead =
         request.operation().startsWith("get") || request.operation().startsWith("list");
     if ((isRead && original != null ? Stream.of(store, original) : Stream.of(store))
-        .flatMap(each -> Stream.of(each.prefix(), each.backup().prefix()))
+        .flatMap(
+            each ->
+                each.parent() == null
+                    ? Stream.of(each.prefix(), each.backup().prefix())
+                    : Stream.of(
+                        each.prefix(),
+                        each.backup().prefix(),
+                        each.parent().prefix(),
+                        each.parent().backupPrefix()))
         .noneMatch(request.target()::startsWith)) {
       throw new Violation(
           LocalRecoveryChecker.class, "the copy to " + store.prefix() + " sends " + request);
