@@ -344,12 +344,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, state, has_final_checkpoint, has_delivered_rows]
+                required: [name, state, has_final_checkpoint, has_delivered_rows, final_offsets]
                 properties:
                   name: { type: string }
                   state: { const: cancelled }
                   has_final_checkpoint: { type: boolean, description: Whether the job's state covers all that it has published. }
                   has_delivered_rows: { type: boolean, description: Whether the result topics are known to hold all that it has published. }
+                  final_offsets: { $ref: "#/components/schemas/FinalOffsets" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/jobs/{job}/overview:
@@ -798,6 +799,16 @@ components:
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
   schemas:
+    FinalOffsets:
+      description: The first offsets that the job's state does not cover. Empty unless it was cancelled with final checkpoints.
+      type: array
+      items:
+        type: object
+        required: [partition, offset]
+        properties:
+          topic: { type: string, description: Only if the source has several topics. }
+          partition: { type: integer }
+          offset: { type: integer, format: int64 }
     StoredSchema:
       type: object
       required: [id, schema, rejection]
@@ -909,6 +920,7 @@ components:
         instance: { type: string, description: What tells this job from earlier and later jobs with its name. }
         resume_count: { type: integer, description: How often the job has been resumed. }
         consumer_group: { type: string, description: The Kafka group that holds the checkpointed offsets. }
+        final_offsets: { $ref: "#/components/schemas/FinalOffsets" }
         parallelism: { type: integer, description: "The aggregate tasks of each view, after any rescale in progress." }
         rescale:
           type: [object, "null"]

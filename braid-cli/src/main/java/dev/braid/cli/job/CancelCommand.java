@@ -57,7 +57,11 @@ public final class CancelCommand implements Runnable {
 
     String outcome = deleteState ? "Its state is deleted." : "Its state is kept.";
     outputOptions.printResult(
-        response, output -> output.println("Job " + job + " is cancelled. " + outcome));
+        response,
+        output -> {
+          output.println("Job " + job + " is cancelled. " + outcome);
+          StatusCommand.printFinalOffsets(response, output);
+        });
     if (deleteState) {
       return;
     }

@@ -9,6 +9,7 @@ import dev.braid.cli.output.OutputOptions;
 import dev.braid.cli.output.Table;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,6 +76,21 @@ public final class StatusCommand implements Runnable {
         "tasks");
   }
 
+  /**
+   * Prints the {@code final_offsets} of {@code job}, if it has any, in the syntax of {@code
+   * --resume-from}.
+   */
+  static void printFinalOffsets(JsonNode job, PrintWriter output) {
+    StringJoiner offsets = new StringJoiner(",");
+    for (JsonNode entry : qualifyPartitions(job.path("final_offsets"))) {
+      offsets.add(entry.path("partition").asText() + "=" + entry.path("offset").asLong());
+    }
+    if (offsets.length() > 0) {
+      output.println();
+      output.println("First uncounted offsets: " + offsets);
+    }
+  }
+
   private static void printCluster(JsonNode status, PrintWriter output) {
     output.println("Workers:");
     Table.ofObjects(
@@ -113,6 +129,7 @@ public final class StatusCommand implements Runnable {
       output.println();
       output.println("Rescale: " + RescaleCommand.describeProgress(status));
     }
+    printFinalOffsets(status, output);
     printProblems(status, output);
     printSection(
         "Appended aggregates",

@@ -60,11 +60,15 @@ final class CancelOperation implements Operation<Boolean> {
       StartPlanner.checkNotBeingCopied(state, job.getTopology(), "deleted");
     }
     target = job;
+    if (mode == CancelMode.FORCE && job.isRunning()) {
+      draft.putJob(planner.createFinalDefinition(job));
+      return null;
+    }
     Phase phase = job.getDefinition().phase();
     Phase requestedPhase =
         switch (mode) {
           case CHECKPOINT -> job.isReadingInput() ? Phase.CHECKPOINTING : phase;
-          case FORCE -> job.isRunning() ? planner.selectFinalPhase(job) : phase;
+          case FORCE -> phase;
           case DELETE_STATE -> Phase.DELETING;
         };
     if (requestedPhase != phase) {

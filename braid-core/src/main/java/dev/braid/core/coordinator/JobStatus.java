@@ -8,6 +8,7 @@ import java.util.List;
  * A job and a summary of its tasks.
  *
  * @param truncatedSources the sources that have found a truncation which no repair has accepted
+ * @param finalOffsets see {@link dev.braid.core.placement.JobDefinition#finalOffsets}
  */
 public record JobStatus(
     JobTopology topology,
@@ -15,7 +16,8 @@ public record JobStatus(
     int taskCount,
     int runningTaskCount,
     int resumeCount,
-    List<TaskId> truncatedSources) {
+    List<TaskId> truncatedSources,
+    List<Long> finalOffsets) {
   /** The life cycle of a job. */
   public enum State {
     /** Some task is not running yet, and none has had a second epoch. */

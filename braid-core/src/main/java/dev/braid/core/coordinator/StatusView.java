@@ -104,7 +104,8 @@ final class StatusView {
         tasks.size(),
         runningCount,
         job.getDefinition().resumeCount(),
-        listTruncatedSources(state, job));
+        listTruncatedSources(state, job),
+        job.getDefinition().finalOffsets());
   }
 
   /** Includes the losses that are reported but not stored yet. */

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputLosses the losses that no repair has accepted, at most one for each task
  * @param resumeCount how often the job has run again after a cancellation
  * @param stop null unless the cluster is stopping or has stopped while the job was running
+ * @param finalOffsets by source index, the first Kafka offset that the state of a cancelled job
+ *     does not cover. It is empty unless all tasks have a final checkpoint.
  */
 public record JobDefinition(
     JobTopology topology,
@@ -28,7 +30,8 @@ public record JobDefinition(
     List<InputLoss> inputLosses,
     List<TopicRetention> retentions,
     int resumeCount,
-    @Nullable StopRecord stop) {
+    @Nullable StopRecord stop,
+    List<Long> finalOffsets) {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final ObjectReader READER = MAPPER.readerFor(JobTopology.class);
   private static final ObjectWriter WRITER = MAPPER.writerFor(JobTopology.class);
@@ -65,7 +68,8 @@ public record JobDefinition(
           List.of(),
           List.of(),
           0,
-          null);
+          null,
+          List.of());
     } catch (JsonProcessingException failure) {
       throw new IllegalArgumentException("cannot encode job " + topology.name(), failure);
     }
@@ -88,7 +92,8 @@ public record JobDefinition(
           inputLosses,
           retentions,
           resumeCount,
-          stop);
+          stop,
+          List.of());
     } catch (JsonProcessingException failure) {
       throw new FormatException("malformed job topology: " + failure.getOriginalMessage());
     }
@@ -96,7 +101,15 @@ public record JobDefinition(
 
   public JobDefinition withPhase(Phase newPhase) {
     return new JobDefinition(
-        topology, topologyJson, newPhase, claims, inputLosses, retentions, resumeCount, stop);
+        topology,
+        topologyJson,
+        newPhase,
+        claims,
+        inputLosses,
+        retentions,
+        resumeCount,
+        stop,
+        finalOffsets);
   }
 
   /** Returns this definition with the topology object of {@code earlier}, if the two are equal. */
@@ -110,7 +123,8 @@ public record JobDefinition(
             inputLosses,
             retentions,
             resumeCount,
-            stop)
+            stop,
+            finalOffsets)
         : this;
   }
 
@@ -120,7 +134,15 @@ public record JobDefinition(
 
   JobDefinition withClaims(List<TopicClaim> newClaims) {
     return new JobDefinition(
-        topology, topologyJson, phase, newClaims, inputLosses, retentions, resumeCount, stop);
+        topology,
+        topologyJson,
+        phase,
+        newClaims,
+        inputLosses,
+        retentions,
+        resumeCount,
+        stop,
+        finalOffsets);
   }
 
   /** Returns this edit of {@code stored}, with its count and a resumption if the edit is one. */
@@ -134,12 +156,21 @@ public record JobDefinition(
         inputLosses,
         retentions,
         stored.resumeCount + (isResumed ? 1 : 0),
-        stop);
+        stop,
+        finalOffsets);
   }
 
   JobDefinition withInputLosses(List<InputLoss> newLosses) {
     return new JobDefinition(
-        topology, topologyJson, phase, claims, newLosses, retentions, resumeCount, stop);
+        topology,
+        topologyJson,
+        phase,
+        claims,
+        newLosses,
+        retentions,
+        resumeCount,
+        stop,
+        finalOffsets);
   }
 
   public TopicRetention getRetention(String topicId) {
@@ -151,12 +182,50 @@ public record JobDefinition(
 
   JobDefinition withRetentions(List<TopicRetention> newRetentions) {
     return new JobDefinition(
-        topology, topologyJson, phase, claims, inputLosses, newRetentions, resumeCount, stop);
+        topology,
+        topologyJson,
+        phase,
+        claims,
+        inputLosses,
+        newRetentions,
+        resumeCount,
+        stop,
+        finalOffsets);
   }
 
   JobDefinition withStop(@Nullable StopRecord newStop) {
     return new JobDefinition(
-        topology, topologyJson, phase, claims, inputLosses, retentions, resumeCount, newStop);
+        topology,
+        topologyJson,
+        phase,
+        claims,
+        inputLosses,
+        retentions,
+        resumeCount,
+        newStop,
+        finalOffsets);
+  }
+
+  public JobDefinition withFinalOffsets(List<Long> newOffsets) {
+    return new JobDefinition(
+        topology,
+        topologyJson,
+        phase,
+        claims,
+        inputLosses,
+        retentions,
+        resumeCount,
+        stop,
+        newOffsets);
+  }
+
+  /**
+   * Returns this edit of {@code stored}, with the final offsets of that unless its phase changes.
+   */
+  JobDefinition inheritFinalOffsets(JobDefinition stored) {
+    return phase == stored.phase
+        ? withFinalOffsets(stored.finalOffsets)
+        : isRunning() || phase == Phase.DELETING ? withFinalOffsets(List.of()) : this;
   }
 
   boolean isRunning() {

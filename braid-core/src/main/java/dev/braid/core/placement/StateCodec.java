@@ -181,17 +181,20 @@ public final class StateCodec {
     if (stop != null) {
       writeStop(writer, stop);
     }
+    FieldCodec.writeList(writer, job.finalOffsets(), ByteWriter::writeVarLong);
   }
 
   private static JobDefinition readJob(ByteReader reader, int formatVersion) {
     return JobDefinition.parse(
-        reader.readString(),
-        FieldCodec.readEnum(reader, JobDefinition.Phase.class),
-        formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
-        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of(),
-        formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of(),
-        formatVersion >= 5 ? reader.readVarInt() : 0,
-        formatVersion >= 7 && reader.readBoolean() ? readStop(reader) : null);
+            reader.readString(),
+            FieldCodec.readEnum(reader, JobDefinition.Phase.class),
+            formatVersion >= 4 ? FieldCodec.readList(reader, StateCodec::readClaim) : List.of(),
+            formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readInputLoss) : List.of(),
+            formatVersion >= 5 ? FieldCodec.readList(reader, StateCodec::readRetention) : List.of(),
+            formatVersion >= 5 ? reader.readVarInt() : 0,
+            formatVersion >= 7 && reader.readBoolean() ? readStop(reader) : null)
+        .withFinalOffsets(
+            formatVersion >= 10 ? FieldCodec.readList(reader, ByteReader::readVarLong) : List.of());
   }
 
   private static void writeStop(ByteWriter writer, StopRecord stop) {

@@ -144,6 +144,7 @@ public final class StateDraft {
             ? definition
             : definition
                 .countResumptions(stored.getDefinition())
+                .inheritFinalOffsets(findEditedJob(stored))
                 .withClaims(findEditedJob(stored).claims())
                 .withInputLosses(findEditedJob(stored).inputLosses())
                 .withRetentions(findEditedJob(stored).retentions())

@@ -36,7 +36,11 @@ public final class CoordinatorRoutes {
   private static final long PROPAGATION_DELAY_MILLIS = 300;
 
   private record Cancellation(
-      String name, String state, boolean hasFinalCheckpoint, boolean hasDeliveredRows) {}
+      String name,
+      String state,
+      boolean hasFinalCheckpoint,
+      boolean hasDeliveredRows,
+      List<FinalOffsetReport> finalOffsets) {}
 
   record Fence(List<String> admittedCoordinators) {}
 
@@ -179,7 +183,11 @@ public final class CoordinatorRoutes {
         name,
         Labels.formatEnum(JobStatus.State.CANCELLED),
         hasFinalCheckpoint,
-        job != null && job.getDefinition().phase() == JobDefinition.Phase.CANCELLED_AFTER_DELIVERY);
+        job != null && job.getDefinition().phase() == JobDefinition.Phase.CANCELLED_AFTER_DELIVERY,
+        job == null
+            ? List.of()
+            : FinalOffsetReport.describeOffsets(
+                job.getTopology(), job.getDefinition().finalOffsets()));
   }
 
   private CompletableFuture<Response> listTasks(Request request) {

@@ -13,12 +13,14 @@ import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.TopicClaim;
+import dev.braid.core.placement.WorkerSession;
 import dev.braid.server.api.LocalTasks;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.KeyedExecutor;
 import dev.braid.server.runtime.PeriodicThread;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,13 +40,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the checkpointed offsets of a worker's sources to each job's consumer group, for Kafka's
- * lag tools. No task resumes from them, so a commit needs no lease and may fail.
+ * lag tools. No task resumes from them, so a commit needs no lease and may fail. One worker repeats
+ * that of a cancellation's stored offsets until it succeeds.
  */
 final class OffsetCommitter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OffsetCommitter.class);
   private static final long INTERVAL_SECONDS = 10;
   private static final long EXIT_TIMEOUT_SECONDS = 3;
 
+  private final String nodeId;
   private final TopicAdministrator topics;
   private final LocalTasks tasks;
   private final Supplier<ClusterState> clusterState;
@@ -60,6 +64,9 @@ final class OffsetCommitter implements AutoCloseable {
 
   private final Map<Integer, Map<String, OtherCommitterDetector>> detectorsByJobId =
       new ConcurrentHashMap<>();
+
+  /** By job id, the resume count of the last cancellation whose stored offsets the group has. */
+  private final Map<Integer, Integer> committedResumeCounts = new ConcurrentHashMap<>();
 
   /** Once it is set, a round finishes at most the commit of {@link RoundState#committingJobId}. */
   private volatile boolean isExiting;
@@ -81,6 +88,7 @@ final class OffsetCommitter implements AutoCloseable {
       TopicAdministrator topics,
       LocalTasks tasks,
       Supplier<ClusterState> clusterState) {
+    this.nodeId = nodeId;
     this.topics = topics;
     this.tasks = tasks;
     this.clusterState = clusterState;
@@ -186,6 +194,7 @@ final class OffsetCommitter implements AutoCloseable {
             .collect(Collectors.toSet());
     statesByServers.keySet().retainAll(usedServers);
     detectorsByJobId.keySet().removeIf(jobId -> clusterState.get().findJob(jobId) == null);
+    committedResumeCounts.keySet().removeIf(jobId -> clusterState.get().findJob(jobId) == null);
     long nowNanos = System.nanoTime();
     long maxAgeNanos = 0;
     for (String servers : usedServers) {
@@ -211,8 +220,60 @@ final class OffsetCommitter implements AutoCloseable {
         failedJobIds.add(commit.job().id());
       }
     }
+    for (JobState job : listUncommittedCancellations(servers)) {
+      if (!tryBeginCommit(state, job.getId())) {
+        return;
+      }
+      if (!commitStoredOffsets(job, state)) {
+        failedJobIds.add(job.getId());
+      }
+    }
     state.failingJobIds = failedJobIds;
     state.startNanos = startNanos;
+  }
+
+  /** Returns no job unless this worker has the oldest active session. */
+  private List<JobState> listUncommittedCancellations(String servers) {
+    ClusterState cluster = clusterState.get();
+    if (cluster.listActiveSessions().stream()
+        .min(Comparator.comparingInt(WorkerSession::id))
+        .filter(session -> session.getNode().id().equals(nodeId))
+        .isEmpty()) {
+      return List.of();
+    }
+    return cluster.getJobs().stream()
+        .filter(
+            job ->
+                getServers(job.getTopology()).equals(servers)
+                    && !job.getDefinition().finalOffsets().isEmpty()
+                    && committedResumeCounts.getOrDefault(job.getId(), -1)
+                        < job.getDefinition().resumeCount()
+                    && !mayBeCopy(job))
+        .toList();
+  }
+
+  /** Lowers no offset, since the job may have run again since the state that this worker has. */
+  private boolean commitStoredOffsets(JobState stored, RoundState state) {
+    JobTopology job = stored.getTopology();
+    int group = job.findPrimaryGroup();
+    List<Long> storedOffsets = stored.getDefinition().finalOffsets();
+    Map<TaskId, Long> offsets = new HashMap<>();
+    try {
+      Map<Integer, GroupOffset> committedOffsets = topics.readGroupOffsets(job, group);
+      for (int source = 0; source < storedOffsets.size(); source++) {
+        GroupOffset committed = committedOffsets.get(source);
+        if (committed == null || committed.offset() < storedOffsets.get(source)) {
+          offsets.put(TaskId.ofSource(group, source), storedOffsets.get(source));
+        }
+      }
+    } catch (TopicException failure) {
+      logFailure(job, state, failure);
+      return false;
+    }
+    if (offsets.isEmpty()) {
+      committedResumeCounts.put(job.id(), stored.getDefinition().resumeCount());
+    }
+    return commitJobOffsets(new JobCommit(job, offsets, /* areViewsAligned= */ true), state);
   }
 
   /** {@code areRunningJobsSaved} means that the cluster has stopped with all final checkpoints. */
@@ -298,13 +359,17 @@ final class OffsetCommitter implements AutoCloseable {
       }
       return true;
     } catch (TopicException failure) {
-      if (!state.failingJobIds.contains(job.id())) {
-        LOG.warn(
-            "Cannot commit offsets to the consumer group {}, which affects only lag tools: {}",
-            TopicAdministrator.formatGroupId(job),
-            failure.getMessage());
-      }
+      logFailure(job, state, failure);
       return false;
+    }
+  }
+
+  private static void logFailure(JobTopology job, RoundState state, TopicException failure) {
+    if (!state.failingJobIds.contains(job.id())) {
+      LOG.warn(
+          "Cannot commit offsets to the consumer group {}, which affects only lag tools: {}",
+          TopicAdministrator.formatGroupId(job),
+          failure.getMessage());
     }
   }
 }

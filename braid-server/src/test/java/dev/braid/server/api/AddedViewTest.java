@@ -195,6 +195,6 @@ class AddedViewTest {
             HotKeyPolicy.DEFAULT,
             new InputTopic("id", List.of(0L)),
             List.of());
-    return new JobStatus(job, JobStatus.State.RUNNING, 0, 0, 0, truncatedSources);
+    return new JobStatus(job, JobStatus.State.RUNNING, 0, 0, 0, truncatedSources, List.of());
   }
 }

@@ -304,7 +304,8 @@ class OverviewCacheTest {
               false));
     }
     return new JobSnapshot(
-        new JobStatus(topology, JobStatus.State.RUNNING, tasks.size(), tasks.size(), 0, List.of()),
+        new JobStatus(
+            topology, JobStatus.State.RUNNING, tasks.size(), tasks.size(), 0, List.of(), List.of()),
         tasks,
         List.of(),
         List.of(),

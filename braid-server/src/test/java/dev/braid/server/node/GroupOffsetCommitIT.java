@@ -53,6 +53,28 @@ class GroupOffsetCommitIT extends StoppingJobFixture {
   }
 
   @Test
+  void newWorkersCommitTheStoredOffsetsOfACancellation() throws Exception {
+    String group = client.get("/v1/jobs/job").parseJson().get("consumer_group").asText();
+    String expectedField = "\"final_offsets\":[{\"partition\":0,\"offset\":" + KEY_COUNT + "}]";
+    assertThat(cancelJob()).contains(expectedField);
+    assertThat(client.get("/v1/jobs/job").text()).contains(expectedField);
+    TopicPartition input = new TopicPartition("events", 0);
+
+    cluster.workers.forEach(Node::close);
+    cluster.workers.clear();
+    admin.alterConsumerGroupOffsets(group, Map.of(input, new OffsetAndMetadata(1))).all().get();
+    cluster.workers.add(
+        cluster.startWorker(
+            "worker-0", cluster.coordinators.stream().map(Node::getNodeAddress).toList()));
+
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
+                .extractingByKey(input)
+                .returns((long) KEY_COUNT, OffsetAndMetadata::offset));
+  }
+
+  @Test
   void lastCommitOfOffsetsDoesNotWaitForOtherJobsKafka(@TempDir Path directory) throws Exception {
     try (TestCluster other = new TestCluster(directory)) {
       other.kafka.createTopic("events", 2 * cluster.workers.size());

@@ -21,12 +21,14 @@ import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.fault.ResultPartitionFaults;
+import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +67,40 @@ class CancelScheduleTest {
     assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)).isEqualTo(position);
     puts.releaseItems();
     assertThat(waitForOutcome()).isEqualTo(true);
+  }
+
+  @Test
+  void finalOffsetsOutlastAllNodesAndEditsUntilTheJobResumes() {
+    List<Long> endOffsets =
+        simulation.getKafka().getInputLogs().stream().map(InputLog::getEndOffset).toList();
+    requestCancellation(CancelMode.CHECKPOINT);
+    assertThat(waitForOutcome()).isEqualTo(true);
+    job.faults.crashCluster();
+    job.faults.healCluster();
+    simulation.runFor(20 * SECOND);
+    new RescaleScript(job).beginRescale(4);
+
+    assertThat(getFinalOffsets()).isEqualTo(endOffsets);
+    expectNewEpochs();
+    JobSuccession.<JobTopology>runOperation(
+        job,
+        (coordinator, callback) ->
+            coordinator.getCommands().resumeJob(simulation.getTopology(), callback));
+    assertThat(getFinalOffsets()).isEmpty();
+  }
+
+  @Test
+  void forcedCancellationHasNoFinalOffsets() {
+    requestCancellation(CancelMode.FORCE);
+
+    assertThat(waitForOutcome()).isEqualTo(false);
+    assertThat(getFinalOffsets()).isEmpty();
+  }
+
+  private List<Long> getFinalOffsets() {
+    return Objects.requireNonNull(JobSuccession.getState(job).findJob(name))
+        .getDefinition()
+        .finalOffsets();
   }
 
   @Test
