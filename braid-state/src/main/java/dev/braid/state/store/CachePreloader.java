@@ -116,7 +116,7 @@ final class CachePreloader implements StatePreloader {
       while (!queue.isEmpty() && runningDownloadCount < MAX_RUNNING_DOWNLOADS) {
         Segment segment = queue.remove();
         runningDownloadCount++;
-        segments.readData(segment, data -> finishDownload(segment.descriptor));
+        segments.readData(segment, data -> finishDownload(segment));
       }
       cache.submitReads();
       return segments.startFetches(nowNanos);
@@ -139,10 +139,15 @@ final class CachePreloader implements StatePreloader {
       }
       cachedSegments.keySet().removeAll(obsolete.keySet());
       obsolete.values().forEach(each -> cache.deleteSegment(new Segment(each, context)));
+      context.memory.reportTableBytes(0);
       isQueueComplete = true;
     }
 
-    private void finishDownload(SegmentDescriptor descriptor) {
+    private void finishDownload(Segment segment) {
+      SegmentDescriptor descriptor = segment.descriptor;
+      segment.setData(null);
+      segment.setIndex(null);
+      context.memory.reportTableBytes(0);
       runningDownloadCount--;
       context.addPendingBytes(-computePendingBytes(descriptor));
       cachedSegments.put(descriptor.getObject(), descriptor);

@@ -41,6 +41,9 @@ final class CheckpointLoader {
   private final Consumer<Result> onLoaded;
   private final List<String> problems = new ArrayList<>();
 
+  /** Ends the reservation for the candidate's checkpoint object. */
+  private Runnable releaseBuffer = () -> {};
+
   /** A manifest, and the content of the checkpoint object that holds it. */
   record Checkpoint(Manifest manifest, byte[] content, boolean isNewest) {
     byte[] copyRange(int offset, int length) {
@@ -143,6 +146,21 @@ final class CheckpointLoader {
   }
 
   private void readCandidate(int attempt) {
+    releaseBuffer.run();
+    long sizeBytes = listing.sizes().getOrDefault(getCandidate(), 0L);
+    if (context.restorePermit.isNeededFor(sizeBytes)) {
+      requestCandidate(attempt);
+      return;
+    }
+    context.checkpointLoads.reserveBytes(
+        sizeBytes,
+        releaseBytes -> {
+          releaseBuffer = releaseBytes;
+          requestCandidate(attempt);
+        });
+  }
+
+  private void requestCandidate(int attempt) {
     ObjectName name = getCandidate();
     Manifest copied = backup.getManifest().checkpoint();
     // A checkpoint is copied only after the next one is confirmed.
@@ -214,6 +232,10 @@ final class CheckpointLoader {
             .findFirst()
             .orElse(null);
     if (suspect == null) {
+      if (!checkpoint.manifest().residentSections().isEmpty()) {
+        // The permit limits these loads, and its holder may need a reservation.
+        releaseBuffer.run();
+      }
       context.restorePermit.admitResidentTable(
           checkpoint.manifest().residentSections().stream().mapToLong(Section::length).sum(),
           () -> loadResidentSections(checkpoint, new ArrayList<>(), attempt),
@@ -253,7 +275,10 @@ final class CheckpointLoader {
 
       context.decodeInBackground(
           () -> ResidentRows.decodeRows(context.specification, sections, contents),
-          resident -> onLoaded.accept(new Result(listing, checkpoint, resident, backup, damage)),
+          resident -> {
+            onLoaded.accept(new Result(listing, checkpoint, resident, backup, damage));
+            releaseBuffer.run();
+          },
           corruption -> handleCorruption(sections.get(0).object(), corruption, attempt));
       return;
     }
@@ -295,6 +320,7 @@ final class CheckpointLoader {
    * if the objects are still the same afterwards. Otherwise loading starts again.
    */
   private void rejectCandidate(String problem) {
+    releaseBuffer.run();
     context.listObjects(
         current -> {
           if (!current.equals(listing)) {

@@ -1,5 +1,6 @@
 package dev.braid.state.store;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Clock;
 import dev.braid.state.Horizon;
 import dev.braid.state.format.Manifest;
@@ -305,13 +306,19 @@ final class RestoredStore {
     }
   }
 
+  /**
+   * Keeps the checkpoint object's own segment until the download reaches it, unless the worker's
+   * memory is full. It is then read again like any other.
+   */
   static List<Run> restoreRuns(StoreContext context, CheckpointLoader.Checkpoint checkpoint) {
+    MemoryPool pool = context.resources.memoryPool;
+    boolean hasRoom = pool.getUsedBytes() <= pool.getLimitBytes();
     List<Run> runs = new ArrayList<>();
     for (List<SegmentDescriptor> descriptors : checkpoint.manifest().runs()) {
       List<Segment> runSegments = new ArrayList<>();
       for (SegmentDescriptor descriptor : descriptors) {
         Segment segment = new Segment(descriptor, context);
-        if (checkpoint.containsSection(descriptor.index())) {
+        if (hasRoom && checkpoint.containsSection(descriptor.index())) {
           segment.setContent(
               checkpoint.copyRange(descriptor.getOffset(), descriptor.getSizeBytes()));
         }

@@ -123,16 +123,38 @@ final class SegmentReader {
           completeIndexRead(segment, loaded.index());
           onRead.accept(loaded.bytes());
         };
-    cache.readRange(
-        segment,
-        range,
-        LookupPriority.BACKGROUND,
-        onContent,
-        segment.isDownloadPending
-            ? () ->
-                context.downloads.addDownload(
-                    segment, onArrived -> downloadData(segment, onArrived, onRead))
-            : () -> fetchRange(segment, range, onContent, () -> {}));
+    if (!segment.isDownloadPending) {
+      cache.readRange(
+          segment,
+          range,
+          LookupPriority.BACKGROUND,
+          onContent,
+          () -> fetchRange(segment, range, onContent, () -> {}));
+      return;
+    }
+    Runnable queueDownload =
+        () ->
+            context.downloads.addDownload(
+                segment, releaseSlot -> downloadData(segment, releaseSlot, onRead));
+    if (!segment.mayBeCached) {
+      queueDownload.run();
+      return;
+    }
+    context.cachedSegmentReads.reserveBytes(
+        range.length(),
+        releaseBytes ->
+            cache.readRange(
+                segment,
+                range,
+                LookupPriority.BACKGROUND,
+                loaded -> {
+                  releaseBytes.run();
+                  onContent.accept(loaded);
+                },
+                () -> {
+                  releaseBytes.run();
+                  queueDownload.run();
+                }));
   }
 
   /** Queues a fetch that was left to the download, whose index was evicted before it ended. */
@@ -255,9 +277,15 @@ final class SegmentReader {
 
   /**
    * A small segment takes one GET. A large one's index is fetched apart, so that lookups need not
-   * wait for its data. No byte is read twice.
+   * wait for its data. No byte is read twice. The slot in the window also bounds the segments that
+   * wait for the disk.
    */
-  private void downloadData(Segment segment, Runnable onArrived, Consumer<byte[]> onRead) {
+  private void downloadData(Segment segment, Runnable releaseSlot, Consumer<byte[]> onRead) {
+    Consumer<byte[]> onWritten =
+        data -> {
+          releaseSlot.run();
+          onRead.accept(data);
+        };
     boolean isIndexUnrequested = segment.getIndex() == null && !segment.isIndexFetchRunning;
     if (isIndexUnrequested && segment.isSmall) {
       beginIndexFetch(segment);
@@ -267,9 +295,9 @@ final class SegmentReader {
           content -> {
             segment.isIndexFetchRunning = false;
             completeIndexRead(segment, content.index());
-            cache.writeSegment(segment, content.bytes(), () -> onRead.accept(content.bytes()));
+            cache.writeSegment(segment, content.bytes(), () -> onWritten.accept(content.bytes()));
           },
-          onArrived);
+          () -> {});
       return;
     }
     if (isIndexUnrequested) {
@@ -282,8 +310,9 @@ final class SegmentReader {
                 segment,
                 SegmentRange.ofData(segment.descriptor, index),
                 data ->
-                    cache.writeSegment(segment, data, index.getBytes(), () -> onRead.accept(data)),
-                onArrived));
+                    cache.writeSegment(
+                        segment, data, index.getBytes(), () -> onWritten.accept(data)),
+                () -> {}));
   }
 
   private void fetchIndex(Segment segment, Runnable onFinished) {

@@ -48,6 +48,8 @@ final class StoreContext {
   final MemoryAccount memory;
   final FetchSlots slots;
   final DownloadQueue downloads;
+  final BufferReservations checkpointLoads;
+  final BufferReservations cachedSegmentReads;
   final LargeRestorePermit restorePermit = new LargeRestorePermit(this);
 
   /** The open pages of all scans of the store. */
@@ -88,6 +90,8 @@ final class StoreContext {
     this.memory = new MemoryAccount(resources.memoryPool.openAccount(specification.jobId()));
     this.slots = new FetchSlots(this, resources.fetchWindow);
     this.downloads = new DownloadQueue(this, resources.waitingStoreCounts);
+    this.checkpointLoads = new BufferReservations(this, resources.checkpointLoads);
+    this.cachedSegmentReads = new BufferReservations(this, resources.cachedSegmentReads);
   }
 
   long getNanos() {
@@ -315,6 +319,8 @@ final class StoreContext {
     memory.close();
     slots.close();
     downloads.close();
+    checkpointLoads.close();
+    cachedSegmentReads.close();
     restorePermit.releasePermit();
   }
 

@@ -53,6 +53,11 @@ public final class StoreResources {
   /** The retries of running tasks in large jobs. A slow server so holds few of the threads. */
   final Permits pacedRetries = new Permits(2);
 
+  /** The children of a rescale each read all objects of their parent, mostly at the same time. */
+  final BufferBudget checkpointLoads;
+
+  final BufferBudget cachedSegmentReads;
+
   final MemoryPool memoryPool;
   final AtomicLong pendingRestoreBytes = new AtomicLong();
   final WriteLatency writeLatency = new WriteLatency();
@@ -74,6 +79,8 @@ public final class StoreResources {
     this.settings = settings;
     this.memoryPool = memoryPool;
     this.diskCache = diskCache;
+    this.checkpointLoads = new BufferBudget(settings);
+    this.cachedSegmentReads = new BufferBudget(settings);
   }
 
   /**

@@ -3,7 +3,9 @@ package dev.braid.state.store;
 import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -21,6 +23,10 @@ final class TestLoop implements Clock, BackgroundExecutor {
   final SplittableRandom random;
   long maxBackgroundNanos = MILLISECOND;
   int backgroundJobCount;
+
+  /** The running background job adds the actions that precede its callback. */
+  final List<Runnable> completionActions = new ArrayList<>();
+
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::number));
   private long nowNanos;
@@ -49,7 +55,10 @@ final class TestLoop implements Clock, BackgroundExecutor {
         random.nextLong(maxBackgroundNanos),
         () -> {
           Runnable completion = runWork(work, callback);
-          scheduleAction(random.nextLong(maxBackgroundNanos), completion);
+          List<Runnable> actions = new ArrayList<>(completionActions);
+          completionActions.clear();
+          actions.add(completion);
+          scheduleAction(random.nextLong(maxBackgroundNanos), () -> actions.forEach(Runnable::run));
         });
   }
 
