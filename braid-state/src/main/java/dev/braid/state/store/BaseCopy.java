@@ -90,12 +90,16 @@ final class BaseCopy implements TaskStateCopy {
   }
 
   private void readOwnManifest() {
+    readOwnManifest(this::handleMissingBase);
+  }
+
+  private void readOwnManifest(Runnable onMissing) {
     readObject(
         List.of(backupPrefix + BackupManifest.OBJECT_NAME),
         BackupManifest::decode,
         manifest -> {
           if (manifest.isEmpty()) {
-            handleMissingBase();
+            onMissing.run();
           } else if (manifest.get().writerEpoch() == 0) {
             copyToStoragePrefix(Objects.requireNonNull(manifest.get().checkpoint()));
           }
@@ -227,7 +231,15 @@ final class BaseCopy implements TaskStateCopy {
     return new Base(own, new CheckpointObject(id).encodeObject(own));
   }
 
+  /**
+   * The original may be deleted once the manifest exists. So {@code base} equals that of the other
+   * epochs only if the manifest is still missing after all reads of the original.
+   */
   private void storeBackup(Base base) {
+    readOwnManifest(() -> putBackup(base));
+  }
+
+  private void putBackup(Base base) {
     byte[] manifest =
         new BackupManifest(0, context.getWallMillis(), List.of(), base.manifest()).encode();
     context.putObject(
