@@ -277,7 +277,7 @@ final class LoadedTask {
         && restoredStore.getRestoredCheckpoint().isEmpty()) {
       throw new PermanentFailureException(
           "the job has started from another one's state, but the task has neither a checkpoint nor a backup",
-          Diagnosis.ofKind(Diagnosis.Kind.STATE_PRECEDES_GAP));
+          Diagnosis.ofKind(Diagnosis.Kind.STATE_LOST));
     }
 
     return switch (context.getId().kind()) {

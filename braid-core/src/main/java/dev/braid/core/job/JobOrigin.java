@@ -9,6 +9,7 @@ import dev.braid.state.Horizon;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param findings what the original's tasks had found, until the start is planned
  * @param losses what the new job lacks, once the start is planned
  * @param importedViews the indexes of the views whose rows were imported, here or in an original
- * @param baseExtent null until the started job gains a view or a partition
+ * @param baseExtent null until the started job gains a view or a partition, or rebuilds a task
  */
 public record JobOrigin(
     String name,
@@ -63,8 +64,21 @@ public record JobOrigin(
 
   /**
    * The job's size at its start. The tasks of later groups and partitions have no base checkpoint.
+   *
+   * @param rebuiltTasks the tasks that a repair has started without their base
    */
-  public record BaseExtent(int groupCount, int sourceCount) {}
+  public record BaseExtent(
+      int groupCount,
+      int sourceCount,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<TaskId> rebuiltTasks) {
+    BaseExtent withRebuiltTasks(List<TaskId> tasks) {
+      return new BaseExtent(
+          groupCount,
+          sourceCount,
+          Stream.concat(rebuiltTasks.stream(), tasks.stream()).distinct().toList());
+    }
+  }
 
   /**
    * The size of a sink of the original. Checkpoint metadata before version 7 cannot be decoded

@@ -502,7 +502,16 @@ public record JobTopology(
     return origin == null || awaitsStart() || origin.baseExtent() != null
         ? this
         : withOrigin(
-            origin.withBaseExtent(new JobOrigin.BaseExtent(countGroups(), countSources())));
+            origin.withBaseExtent(
+                new JobOrigin.BaseExtent(countGroups(), countSources(), List.of())));
+  }
+
+  /** Returns the job in which {@code rebuiltTasks} start empty, even if they had a base. */
+  public JobTopology withoutBases(List<TaskId> rebuiltTasks) {
+    JobOrigin recorded = withRecordedBaseExtent().origin;
+    return recorded == null || recorded.baseExtent() == null || rebuiltTasks.isEmpty()
+        ? this
+        : withOrigin(recorded.withBaseExtent(recorded.baseExtent().withRebuiltTasks(rebuiltTasks)));
   }
 
   /** Returns whether a source, partial or aggregate task starts from a base checkpoint. */
@@ -511,6 +520,9 @@ public record JobTopology(
       return origin != null;
     }
     JobOrigin.BaseExtent extent = origin.baseExtent();
+    if (extent.rebuiltTasks().contains(task)) {
+      return false;
+    }
     return task.kind() == TaskKind.SOURCE
         ? task.stage() < extent.groupCount() && task.index() < extent.sourceCount()
         : findGroup(task.stage()) < extent.groupCount();

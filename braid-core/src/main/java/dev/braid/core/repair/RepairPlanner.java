@@ -6,6 +6,7 @@ import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.InputLoss;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Repairs;
 import dev.braid.core.job.ResultLoss;
@@ -30,6 +31,7 @@ public final class RepairPlanner {
   private final long wallMillis;
   private final List<AcceptedGap> gaps;
   private final Map<Integer, Integer> rebuildCounts;
+  private final List<TaskId> rebuiltTasks = new ArrayList<>();
 
   private RepairPlanner(JobTopology job, TopicSnapshot topics, long wallMillis) {
     this.job = job;
@@ -128,10 +130,11 @@ public final class RepairPlanner {
     failures.stream().filter(failure -> !isHaltedSource(failure)).forEach(this::repairTask);
 
     List<ResultTopic> results = replaceResultTopics();
-    return job.withRepairs(
-        topics.inputTopicId(),
-        results,
-        new Repairs(List.copyOf(gaps), Collections.unmodifiableMap(rebuildCounts)));
+    return job.withoutBases(rebuiltTasks)
+        .withRepairs(
+            topics.inputTopicId(),
+            results,
+            new Repairs(List.copyOf(gaps), Collections.unmodifiableMap(rebuildCounts)));
   }
 
   private static boolean isHaltedSource(TaskReport failure) {
@@ -145,6 +148,7 @@ public final class RepairPlanner {
       case STATE_LOST, STATE_OUTDATED -> {
         checkRebuildIsExact(task, failure.diagnosis());
         rebuildCounts.merge(task.pack(), 1, Integer::sum);
+        rebuiltTasks.add(task);
       }
       case DELETED, UNREADABLE, TRUNCATED, DIVERGED, STATE_PRECEDES_GAP, SPLIT_EVENTS_LOST ->
           throw new RepairRefusedException(
@@ -168,13 +172,24 @@ public final class RepairPlanner {
         || new KeyRouter(job).mayHaveSplitExpiry(task)) {
       throw createExpiryRefusal(task);
     }
+    JobOrigin origin = job.origin();
+    if (origin != null
+        && task.kind() == TaskKind.AGGREGATE
+        && origin.importedViews().contains(task.stage())) {
+      throw new RepairRefusedException(
+          job, task, "its state is lost, and Kafka cannot supply its imported rows");
+    }
+    // A loss without a gap, such as a divergence, may have left events in the base that Kafka
+    // lacks.
+    boolean hasLossAtStart = origin != null && job.hasBase(task) && !origin.losses().isEmpty();
     int group = job.findGroup(task.stage());
     List<TaskId> contributors = new ArrayList<>(List.of(task));
     if (task.kind() == TaskKind.AGGREGATE) {
       contributors.addAll(new KeyRouter(job).listCandidates(task));
     }
     List<Long> startOffsets = job.getGroup(group).startOffsets();
-    if (diagnosis.toOffset() > diagnosis.fromOffset()
+    if (hasLossAtStart
+        || diagnosis.toOffset() > diagnosis.fromOffset()
         || gaps.stream().anyMatch(gap -> gap.affectsAnyTask(group, contributors))
         || IntStream.range(0, startOffsets.size())
             .anyMatch(

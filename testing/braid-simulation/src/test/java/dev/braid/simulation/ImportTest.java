@@ -22,6 +22,7 @@ import dev.braid.core.record.ImportedRowParser;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.transfer.ImportedBase;
+import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.kafka.InputLog;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.EventProducer;
@@ -124,6 +125,21 @@ class ImportTest {
     job.faults.crashCluster();
     job.copyObjects(job.owner).keySet().forEach(job.simulation.getBucket()::deleteObject);
     job.assertConverges();
+  }
+
+  @Test
+  void repairRebuildsAPartialTaskButNoOwnerOfImportedRows() {
+    submitImport(options -> {});
+    uploadOwners();
+    job.produceKeyEvents(4 * BLOCK_SIZE);
+    job.assertConverges();
+
+    Damage.loseStateAndBackup(job.simulation, job.partials.get(0), /* deletesObjects= */ false);
+    RepairOutcomes.assertRepaired(job);
+    Damage.loseStateAndBackup(job.simulation, job.owner, /* deletesObjects= */ false);
+
+    RepairOutcomes.assertRefused(job, job.owner, Diagnosis.Kind.STATE_LOST);
+    assertThat(job.simulation.getTopology().repairs().countRebuilds(job.owner)).isZero();
   }
 
   @Test

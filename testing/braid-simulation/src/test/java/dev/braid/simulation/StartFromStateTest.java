@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -348,6 +349,24 @@ class StartFromStateTest {
     next.simulation.runUntil(
         "the owner fails", () -> next.getState(next.owner) == TaskState.FAILED);
     next.assertKeyStaysUnavailable(SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SOURCE, false", "PARTIAL, false", "AGGREGATE, false", "AGGREGATE, true"})
+  void repairRebuildsATaskOfTheNewJobWhileKafkaHasItsInput(TaskKind kind, boolean deletesBackup) {
+    produceAndSaveEvents(3);
+    job = JobSuccession.startExactly(job);
+    produceAndSaveEvents(3);
+
+    Damage.loseStateAndBackup(
+        job.simulation, selectTask(kind), /* deletesObjects= */ deletesBackup);
+    if (deletesBackup) {
+      deleteState(job, selectTask(kind));
+    }
+
+    RepairOutcomes.assertRepaired(job);
+    assertThat(job.simulation.getTopology().repairs().countRebuilds(selectTask(kind))).isOne();
+    assertContinuesAfterClusterCrash(job);
   }
 
   @Test
