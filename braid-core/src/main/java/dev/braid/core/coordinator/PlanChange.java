@@ -144,7 +144,10 @@ public record PlanChange(
                     IntStream.range(0, plan.views().size())
                         .filter(view -> plan.views().get(view).isDropped())
                         .boxed()
-                        .toList()));
+                        .toList(),
+                    job.parallelism().originalAggregateCount() == null
+                        ? null
+                        : job.parallelism().aggregateCount()));
     List<ResultTopic> addedResults =
         addedSinks.stream()
             .map(sink -> Objects.requireNonNull(update.resultsBySink().get(sink.name())))

@@ -6,6 +6,7 @@ import dev.braid.core.plan.ViewPlan;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Views that entered a job together, and the source tasks that serve only them. So a later view
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
  *     because of their dialect. The check uses these plans.
  * @param uncheckedViews the indexes of the earlier views that were dropped before the group was
  *     added
+ * @param initialAggregateCount the job's parallelism when the group was added, or null if that is
+ *     the original one or was not stored
  */
 public record ViewGroup(
     int firstView,
@@ -28,7 +31,8 @@ public record ViewGroup(
     List<Long> startOffsets,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean checksEarlierViews,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ViewPlan> recompiledViews,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> uncheckedViews) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> uncheckedViews,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer initialAggregateCount) {
   public ViewGroup {
     recompiledViews = Objects.requireNonNullElse(recompiledViews, List.of());
     uncheckedViews = Objects.requireNonNullElse(uncheckedViews, List.of());
@@ -36,17 +40,29 @@ public record ViewGroup(
 
   public ViewGroup(
       int firstView, SourcePlan source, List<Long> startOffsets, boolean checksEarlierViews) {
-    this(firstView, source, startOffsets, checksEarlierViews, List.of(), List.of());
+    this(firstView, source, startOffsets, checksEarlierViews, List.of(), List.of(), null);
   }
 
   public ViewGroup withSource(SourcePlan newSource) {
     return new ViewGroup(
-        firstView, newSource, startOffsets, checksEarlierViews, recompiledViews, uncheckedViews);
+        firstView,
+        newSource,
+        startOffsets,
+        checksEarlierViews,
+        recompiledViews,
+        uncheckedViews,
+        initialAggregateCount);
   }
 
   ViewGroup withStartOffsets(List<Long> newOffsets) {
     return new ViewGroup(
-        firstView, source, newOffsets, checksEarlierViews, recompiledViews, uncheckedViews);
+        firstView,
+        source,
+        newOffsets,
+        checksEarlierViews,
+        recompiledViews,
+        uncheckedViews,
+        initialAggregateCount);
   }
 
   /**

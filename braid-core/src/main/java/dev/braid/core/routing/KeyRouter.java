@@ -12,6 +12,7 @@ import dev.braid.core.record.WindowKey;
 import dev.braid.state.table.DistributedKey;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -26,11 +27,13 @@ public final class KeyRouter {
   private final Parallelism parallelism;
   private final List<ResultTopic> results;
   private final JobPlan plan;
+  private final JobTopology topology;
 
   public KeyRouter(JobTopology topology) {
     this.parallelism = topology.parallelism();
     this.results = topology.results();
     this.plan = topology.plan();
+    this.topology = topology;
   }
 
   public TaskId getOwner(int view, byte[] key) {
@@ -179,12 +182,15 @@ public final class KeyRouter {
    * another owner than their key's (R16). A replay from the empty state would assign them by key.
    */
   public boolean mayHaveSplitExpiry(TaskId task) {
-    Integer originalCount = parallelism.originalAggregateCount();
-    if (originalCount == null
+    if (parallelism.originalAggregateCount() == null
         || (task.kind() != TaskKind.AGGREGATE && task.kind() != TaskKind.PARTIAL)
         || plan.views().get(task.stage()).findExpiringWindow().isEmpty()) {
       return false;
     }
+    int originalCount =
+        Objects.requireNonNullElse(
+            topology.getGroup(topology.findGroup(task.stage())).initialAggregateCount(),
+            parallelism.countOriginalOwners());
     Rescale rescale = parallelism.rescale();
     if (rescale == null || rescale.parentCount() > originalCount) {
       return parallelism.aggregateCount() > originalCount;

@@ -12,6 +12,7 @@ import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.runtime.Interceptor;
 import dev.braid.simulation.runtime.RemoteService;
@@ -204,6 +205,31 @@ class RescaleExpiryTest {
     Damage.loseStateAndBackup(job.simulation, job.partials.get(0), /* deletesObjects= */ true);
 
     RepairOutcomes.assertRefused(job, job.partials.get(0), Diagnosis.Kind.STATE_LOST);
+  }
+
+  @Test
+  void viewThatIsAddedAfterARescaleCanReplayUntilItIsSplit() {
+    job =
+        new ScriptedJob(
+            options -> {
+              options.window = new WindowShape(MINUTE_MILLIS, 1, 3 * MINUTE_MILLIS);
+              options.windowStartMillis = START_MILLIS;
+              options.startsWithoutSink = true;
+              options.viewCount = 2;
+            });
+    script = new RescaleScript(job);
+    job.simulation.runFor(5 * SECOND);
+    script.beginRescale(4);
+    job.simulation.runUntil("the rescale is complete", script::isComplete);
+    job.simulation.runUntil("the update succeeds", job.addSink());
+    job.simulation.runFor(5 * SECOND);
+    TaskId addedPartial = new TaskId(TaskKind.PARTIAL, 1, 0);
+
+    assertThat(new KeyRouter(script.getStoredTopology()).mayHaveSplitExpiry(addedPartial))
+        .isFalse();
+    script.beginRescale(8);
+    job.simulation.runUntil("the rescale is complete", script::isComplete);
+    assertThat(new KeyRouter(script.getStoredTopology()).mayHaveSplitExpiry(addedPartial)).isTrue();
   }
 
   @Test
