@@ -63,6 +63,10 @@ public record CopyIndex(
     }
   }
 
+  static String formatJobPrefix(JobTopology job) {
+    return "copy/backups/" + job.uniqueName() + "/";
+  }
+
   static String formatTaskPrefix(JobTopology job, TaskId task) {
     return "copy/" + job.getBackupPrefix(task);
   }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ public record CopyWriter(
     checkOwner(previous, job);
     Map<String, CheckpointId> checkpoints = new TreeMap<>();
     NeededOffsets neededOffsets = new NeededOffsets(job);
-    List<String> garbage = new ArrayList<>();
+    List<String> garbage = new ArrayList<>(listObjectsOfFormerTasks(job, previous));
     long totalBytes = 0;
     long writtenBytes = 0;
     for (TaskKind kind : COPY_ORDER) {
@@ -109,6 +110,29 @@ public record CopyWriter(
     }
     garbage.forEach(target::delete);
     return new Result(checkpoints.size(), totalBytes, writtenBytes, neededOffsets.listOffsets());
+  }
+
+  /**
+   * Returns the objects under prefixes that a rescale, a rebuild or a drop has retired. The listing
+   * covers the whole job, so it is left out while the earlier copy has only current prefixes.
+   */
+  private List<String> listObjectsOfFormerTasks(JobTopology job, @Nullable CopyIndex previous) {
+    Set<String> prefixes = collectPrefixes(job);
+    if (!verifiesAll
+        && previous != null
+        && prefixes.containsAll(collectPrefixes(previous.description().topology()))) {
+      return List.of();
+    }
+    return target.list(CopyIndex.formatJobPrefix(job)).stream()
+        .map(ObjectStore.ObjectSummary::name)
+        .filter(name -> !prefixes.contains(name.substring(0, name.lastIndexOf('/') + 1)))
+        .toList();
+  }
+
+  private static Set<String> collectPrefixes(JobTopology job) {
+    return job.listTasks().stream()
+        .map(task -> CopyIndex.formatTaskPrefix(job, task))
+        .collect(Collectors.toSet());
   }
 
   /** Bounds the number of manifests in memory. */

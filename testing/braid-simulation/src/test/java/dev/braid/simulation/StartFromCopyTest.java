@@ -86,6 +86,21 @@ class StartFromCopyTest {
     startExactly(second).assertConverges();
   }
 
+  @Test
+  void copyAfterARescaleKeepsNoObjectOfTheParents() {
+    produceSavedEvents();
+    copyJob();
+    RescaleScript script = new RescaleScript(job);
+    script.beginRescale(4);
+    script.runWithLoadUntilComplete();
+    job.assertConverges();
+
+    CopyWriter.Result second = copyJob();
+
+    assertThat(second.totalBytes()).isEqualTo(measureCopy());
+    startExactly(second).assertConverges();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 8})
   void interruptedCopyLeavesTheEarlierOneWhole(int writeCount) {
