@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param viewId tells the view from all others, also from that of an earlier job with the same name
  * @param owner the position of the task among those that the request reads
+ * @param rescaledCount the job's parallelism, or 0 if it has never been rescaled
  */
-record ExportCursor(int viewId, int owner, long hash) {
+record ExportCursor(int viewId, int owner, long hash, int rescaledCount) {
   private static final String FORMAT_VERSION = "1";
   private static final Pattern FORMAT =
-      Pattern.compile(FORMAT_VERSION + "([0-9a-f]{8})(0[0-9a-f]{7})([0-9a-f]{16})");
+      Pattern.compile(FORMAT_VERSION + "([0-9a-f]{8})(0[0-9a-f]{7})([0-9a-f]{16})(0[0-9a-f]{7})?");
 
   /** Returns the view's start if {@code text} is null, or throws an {@link HttpException}. */
   static ExportCursor parseCursor(
@@ -29,12 +30,25 @@ record ExportCursor(int viewId, int owner, long hash) {
       int view,
       @Nullable RowSelection selection,
       int ownerCount) {
-    int viewId = (job.uniqueName() + "/" + view + describeSelection(job, selection)).hashCode();
+    Parallelism parallelism = job.parallelism();
+    int viewId = computeViewId(job, parallelism, view, selection);
+    int rescaledCount =
+        parallelism.originalAggregateCount() == null ? 0 : parallelism.aggregateCount();
     if (text == null) {
-      return new ExportCursor(viewId, 0, RowPage.START);
+      return new ExportCursor(viewId, 0, RowPage.START, rescaledCount);
     }
     Matcher fields = FORMAT.matcher(text);
-    if (!fields.matches()
+    boolean isWellFormed = fields.matches();
+    int statedCount =
+        isWellFormed && fields.group(4) != null ? HexFormat.fromHexDigits(fields.group(4)) : 0;
+    if (statedCount > parallelism.aggregateCount()
+        && HexFormat.fromHexDigits(fields.group(1))
+            == computeViewId(job, parallelism.withRescale(statedCount, null), view, selection)) {
+      throw HttpException.ofUnavailable(
+          "this worker has yet to learn of the rescale to the cursor's parallelism of "
+              + statedCount);
+    }
+    if (!isWellFormed
         || HexFormat.fromHexDigits(fields.group(1)) != viewId
         || HexFormat.fromHexDigits(fields.group(2)) >= ownerCount) {
       throw HttpException.ofBadRequest(
@@ -44,14 +58,15 @@ record ExportCursor(int viewId, int owner, long hash) {
     return new ExportCursor(
         viewId,
         HexFormat.fromHexDigits(fields.group(2)),
-        HexFormat.fromHexDigitsToLong(fields.group(3)));
+        HexFormat.fromHexDigitsToLong(fields.group(3)),
+        rescaledCount);
   }
 
   /** Returns the position after a page that ends at {@code endHash}. */
   ExportCursor advanceTo(long endHash) {
     return endHash == RowPage.END
-        ? new ExportCursor(viewId, owner + 1, RowPage.START)
-        : new ExportCursor(viewId, owner, endHash);
+        ? new ExportCursor(viewId, owner + 1, RowPage.START, rescaledCount)
+        : new ExportCursor(viewId, owner, endHash, rescaledCount);
   }
 
   String formatCursor() {
@@ -59,11 +74,17 @@ record ExportCursor(int viewId, int owner, long hash) {
     return FORMAT_VERSION
         + hex.toHexDigits(viewId)
         + hex.toHexDigits(owner)
-        + hex.toHexDigits(hash);
+        + hex.toHexDigits(hash)
+        + (rescaledCount == 0 ? "" : hex.toHexDigits(rescaledCount));
   }
 
-  private static String describeSelection(JobTopology job, @Nullable RowSelection selection) {
-    Parallelism parallelism = job.parallelism();
+  private static int computeViewId(
+      JobTopology job, Parallelism parallelism, int view, @Nullable RowSelection selection) {
+    return (job.uniqueName() + "/" + view + describeSelection(parallelism, selection)).hashCode();
+  }
+
+  private static String describeSelection(
+      Parallelism parallelism, @Nullable RowSelection selection) {
     return selection == null
         ? (parallelism.originalAggregateCount() == null ? "" : "/" + parallelism.aggregateCount())
         : "/%d/%s/%s"

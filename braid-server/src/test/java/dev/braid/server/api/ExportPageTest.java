@@ -1,6 +1,7 @@
 package dev.braid.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.core.job.HotKeyPolicy;
@@ -11,6 +12,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.read.PageRequest;
 import dev.braid.core.read.PageResult;
 import dev.braid.core.read.ReadResult;
+import dev.braid.server.http.HttpException;
 import dev.braid.server.http.Json;
 import dev.braid.server.http.Request;
 import dev.braid.server.http.RequestTarget;
@@ -18,6 +20,7 @@ import dev.braid.sql.JobCompiler;
 import dev.braid.state.RowPage;
 import dev.braid.state.table.Blobs;
 import dev.braid.state.table.KeyHash;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,16 +42,7 @@ class ExportPageTest {
   @Test
   void ownersPageWithLargeJsonIsSplitWithoutLosingOrRepeatingARow() throws Exception {
     JobPlan plan = JobCompiler.compileJob(SQL, Map.of());
-    JobTopology job =
-        new JobTopology(
-            1,
-            "job",
-            "job-1",
-            plan,
-            Parallelism.ofAggregateCount(1),
-            HotKeyPolicy.DEFAULT,
-            new InputTopic("in", List.of(0L)),
-            List.of());
+    JobTopology job = createJob(plan);
     ViewCodec codec = new ViewCodec(plan.views().get(0));
     // JSON needs six bytes for each of these characters.
     List<String> shops =
@@ -75,6 +69,43 @@ class ExportPageTest {
     }
 
     assertThat(exportedShops).containsExactlyInAnyOrderElementsOf(shops);
+  }
+
+  @Test
+  void cursorFromALaterRescaleGets503AndOneFromAnEarlierGets400() throws Exception {
+    JobTopology before = createJob(JobCompiler.compileJob(SQL, Map.of()));
+    JobTopology after = before.withParallelism(before.parallelism().withRescale(4, null));
+    String earlier = ExportCursor.parseCursor(null, before, 0, null, 1).formatCursor();
+    String later =
+        ExportCursor.parseCursor(null, after, 0, null, 4).advanceTo(RowPage.END).formatCursor();
+
+    assertThat(ExportCursor.parseCursor(later, after, 0, null, 4).formatCursor()).isEqualTo(later);
+    assertRefused(later, before, 0, HttpResponseStatus.SERVICE_UNAVAILABLE);
+    assertRefused(later, before, 1, HttpResponseStatus.BAD_REQUEST);
+    assertRefused(earlier, after, 0, HttpResponseStatus.BAD_REQUEST);
+  }
+
+  private static void assertRefused(
+      String cursor, JobTopology job, int view, HttpResponseStatus expectedStatus) {
+    assertThatThrownBy(
+            () ->
+                ExportCursor.parseCursor(
+                    cursor, job, view, null, job.parallelism().aggregateCount()))
+        .isInstanceOfSatisfying(
+            HttpException.class,
+            refusal -> assertThat(refusal.getResponse().hasStatus(expectedStatus)).isTrue());
+  }
+
+  private static JobTopology createJob(JobPlan plan) {
+    return new JobTopology(
+        1,
+        "job",
+        "job-1",
+        plan,
+        Parallelism.ofAggregateCount(1),
+        HotKeyPolicy.DEFAULT,
+        new InputTopic("in", List.of(0L)),
+        List.of());
   }
 
   /** Returns tasks that answer each request with all remaining keys. */
