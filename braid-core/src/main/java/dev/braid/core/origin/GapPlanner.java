@@ -194,12 +194,17 @@ final class GapPlanner {
 
   /**
    * The hot sets after the range cannot be derived. A record there that some base has may have gone
-   * to another task than it would now, so it is omitted too.
+   * to another task than it would now, so it is omitted too, up to the last block that may have had
+   * a hot key.
    */
   private void omitRange(Diagnosis.Kind cause, long fromOffset, long readOffset) {
     long marginEnd =
         Math.min(
             job.hotKeyPolicy().findFirstDerivableOffset(readOffset), coverage.getHighestCursor());
+    int blockSize = job.hotKeyPolicy().blockSize();
+    while (marginEnd > readOffset && hadNoHotKey((marginEnd - 1) / blockSize)) {
+      marginEnd = (marginEnd - 1) / blockSize * blockSize;
+    }
     addGap(
         new AcceptedGap(
             source,
@@ -214,6 +219,13 @@ final class GapPlanner {
             null,
             null,
             ANY_CURSOR));
+  }
+
+  /** The history's last hot set extends to all later blocks, which the source has not reached. */
+  private boolean hadNoHotKey(long block) {
+    return block * job.hotKeyPolicy().blockSize() < coverage.getSourcePosition()
+        && coverage.getHotSets().hasHotSet(block)
+        && coverage.getHotSets().getHotSet(block).countKeys() == 0;
   }
 
   private void beginGeneration(

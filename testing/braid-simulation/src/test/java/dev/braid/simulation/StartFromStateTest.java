@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobOffsets;
+import dev.braid.core.job.JobOrigin;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.StartLoss;
 import dev.braid.core.job.TaskId;
@@ -156,6 +158,62 @@ class StartFromStateTest {
     assertThat(readVersion(next))
         .as("the events that the partial tasks have")
         .isEqualTo(5 * BLOCK_SIZE);
+  }
+
+  @Test
+  void recordsOfBlocksWithoutAHotKeyAreKept() {
+    Runnable rollback = captureState(job, job.owner);
+    job.produceColdEvents(0, 6 * BLOCK_SIZE);
+    produceAndSaveEvents(3);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    rollback.run();
+    long retainedOffset = 2 * BLOCK_SIZE + 3;
+    job.getInputLog().deleteRecordsBefore(retainedOffset);
+
+    ScriptedJob next = JobSuccession.startWithLoss(job);
+
+    assertThat(JobSuccession.listLosses(next))
+        .containsExactly(
+            StartLoss.ofRange(
+                Diagnosis.Kind.DELETED, SOURCE, 0, retainedOffset, List.of(job.owner)));
+    next.assertConverges();
+    assertContinuesAfterClusterCrash(next);
+  }
+
+  @Test
+  void slotsKeepTheEventsOfAPartialTaskWithoutStateAndInput() {
+    produceAndSaveEvents(3);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    job.partials.forEach(partial -> deleteState(job, partial));
+    deleteInput();
+
+    ScriptedJob next = JobSuccession.startWithLoss(job);
+    next.assertConverges();
+
+    expectFailure(
+        "A start with an accepted loss omits more events of hot keys than the fault has destroyed",
+        "events of the hot key",
+        () -> assertThat(readVersion(next)).as("events of the hot key").isEqualTo(3 * BLOCK_SIZE));
+  }
+
+  @Test
+  void resumeOffsetBeforeTheCountedRecordsOfAMirrorIsRefused() {
+    produceAndSaveEvents(3);
+    JobSuccession.cancelJob(job, CancelMode.CHECKPOINT);
+    long countedOffset = job.getInputLog().getEndOffset();
+    List<byte[]> values = job.getInputLog().listValues(0);
+    job.simulation.getKafka().recreateInputTopic();
+    values.forEach(value -> job.getInputLog().appendRecord(value, false));
+    JobSuccession succession = new JobSuccession(job, true, List.of(countedOffset - 1, 0L));
+    succession.submitJob();
+
+    JobOrigin origin = succession.runUntilPlanned();
+
+    expectFailure(
+        "Stated offsets are not verified",
+        "the start's state",
+        () ->
+            assertThat(origin.state()).as("the start's state").isEqualTo(JobOrigin.State.REFUSED));
   }
 
   @Test
