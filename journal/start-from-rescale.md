@@ -23,3 +23,6 @@ Only the last one was built. The others were rejected by reasoning from the code
 - The new epochs lie above all of `Rescale.firstEpochs`, so no sender counts as outdated and no new object as inherited.
 - The counts of expired events are divided at the recorded horizons, so the new job takes those records. An owner whose base precedes its record adopts it, and the start names `expiry_lost`.
 - Before the first split, the parents have all events. The new job then has the previous parallelism, as before.
+
+The horizons of children stay frozen until all are independent. Its first reason, the start from the parents, is gone, and the test of that start no longer needs the rule.
+It stays as documented behaviour with a test of its own, and could be lifted.

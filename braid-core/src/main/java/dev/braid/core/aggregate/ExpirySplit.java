@@ -64,7 +64,7 @@ final class ExpirySplit {
   /** Returns whether the horizon must not pass the recorded one. */
   boolean isHorizonFrozen() {
     Rescale rescale = context.getTopology().parallelism().rescale();
-    // Until then, a new job starts from the parents, so the partial tasks have to keep their rows.
+    // Until then, every epoch of a child recounts its slots from the time of the division.
     return needsRecount || (rescale != null && !rescale.areChildrenIndependent());
   }
 

@@ -91,6 +91,24 @@ class RescaleExpiryTest {
     assertWindowsExpireAfterTheRescale();
   }
 
+  @Test
+  void horizonOfAChildStaysAtItsRecordUntilAllChildrenAreIndependent() {
+    var listings = job.holdStoreRequests(job.owner, "list", "/");
+    TaskId child = new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
+    script.beginRescale(4);
+    runUntil("the other parent is split", () -> script.getRescale().isSplit(child));
+    runFor(5 * SECOND);
+    long horizonMillis = job.getMetric(child, TaskMetric.EXPIRY_HORIZON_MILLIS);
+
+    runFor(15 * SECOND);
+
+    assertThat(job.getMetric(child, TaskMetric.EXPIRY_HORIZON_MILLIS))
+        .isEqualTo(horizonMillis)
+        .isPositive();
+    listings.releaseItems();
+    assertWindowsExpireAfterTheRescale();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"PARTIAL", "AGGREGATE"})
   void splitWaitsForABackupThatHasTheCountsOfEachChild(TaskKind kind) {
