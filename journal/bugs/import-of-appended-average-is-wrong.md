@@ -7,6 +7,6 @@
 **Cause.** A new job has one generation, and the import ignored the file's derived columns.
 
 **Fix.** `DerivedColumnCheck` compares each derived number in the file with the one that the imported row gives. They may differ by less than one unit of the last digit, so a rounded or truncated average passes.
-Cells that are no plain number, and files that may have decimal commas, are not compared.
+A second independent test found the same with booleans, texts and files with other separators, so those are compared too. A spelling with two readings is not.
 
 **Test.** `ViewImportTest.derivedNumberThatTheOtherColumnsContradictIsRefused`. `ExportRoundTripTest` shows that no ordinary export is refused.

@@ -67,6 +67,11 @@ class ErasureTest {
           k, year           | {"k":"erase","year":null}  | true
           year              | {"k":"erase","year":7}     | true
           year              | {"k":"other"}              | true
+          COALESCE(year, 0) | {"k":"erase","year":null}  | false
+          NULLIF(year, 0)   | {"k":"erase","year":0}     | false
+          k, tags[1]        | {"k":"erase"}              | false
+          k, tags[1]        | {"k":"erase","tags":[]}    | true
+          COALESCE(tags[1], k) | {"k":"erase"}           | true
           """)
   void erasureMustNameItsKey(String key, String record, boolean isAccepted) throws Exception {
     String rejection = findRejection("SELECT COUNT(*) FROM s GROUP BY " + key, record);

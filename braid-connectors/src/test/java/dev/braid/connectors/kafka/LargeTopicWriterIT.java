@@ -66,6 +66,31 @@ class LargeTopicWriterIT extends ProxiedBrokerTestBase {
     KafkaFixture.waitUntil(() -> getTransactionState(job) == TransactionState.COMPLETE_COMMIT);
   }
 
+  /** Its job may be deleted, and another one may have taken the unused topic. */
+  @Test
+  void closedWriterDoesNotCommitItsFirstRows() throws Exception {
+    JobTopology job = createJob();
+    SinkPlan sink = new SinkPlan("results", 0, proxy.getAddress(), topic, 100);
+    JobPlan plan = new JobPlan(job.plan().source(), List.of(), List.of(sink));
+    ResultWriter writer =
+        connectors.openResultWriter(
+            KafkaFixture.createJob(plan, job.input(), job.results()), SINK_TASK);
+    waitForResult(writer::initialize);
+    CompletableFuture<byte[]> held = proxy.holdProduceRequest(0);
+    CompletableFuture<long[]> result = new CompletableFuture<>();
+    writer.commitBatch(
+        addRecords(new ResultBatch(), 0, List.of("stale")),
+        Callback.of(result::complete, result::completeExceptionally));
+    held.get(KafkaFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+    writer.close();
+    // The writer repeats the request on a new connection.
+    proxy.resetLink();
+
+    assertThatThrownBy(() -> result.get(KafkaFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+        .hasStackTraceContaining("is closed");
+  }
+
   /** Kafka would abort a transaction that outlasts its timeout, and so fence its writer. */
   @Test
   void idleWriterCommitsItsOpenTransactionAndContinues() throws Exception {

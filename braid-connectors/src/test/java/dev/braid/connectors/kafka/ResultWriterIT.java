@@ -22,6 +22,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.localkafka.KafkaBroker;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,23 @@ class ResultWriterIT extends SingleBrokerTestBase {
 
     assertThatThrownBy(() -> commitValues(deleted, 0, List.of("stale")))
         .hasMessageContaining("Another producer has written");
+  }
+
+  @Test
+  void writerThatIsNotClosedCommitsNoFirstRowsToAnotherJobsTopic() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 2, 1);
+    ResultWriter deleted = fixture.openWriter(job, 0);
+    KafkaFixture.<long[]>waitForResult(deleted::initialize);
+    ResultWriter next = fixture.openWriter(renameJob(job), 0);
+    KafkaFixture.<long[]>waitForResult(next::initialize);
+    commitValues(next, 0, List.of("new"));
+
+    Throwable refusal = catchThrowable(() -> commitValues(deleted, 1, List.of("stale")));
+
+    ExpectedFailure.expectFailure(
+        "a deleted job's first write can reach its successor's topic",
+        "the stale write is refused",
+        () -> assertThat(refusal).as("the stale write is refused").isNotNull());
   }
 
   private static JobTopology renameJob(JobTopology job) {

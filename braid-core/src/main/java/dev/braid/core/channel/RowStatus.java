@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * @param rejectedRows from a sink: the rows of the confirmed frame that it has not written
  * @param horizonMillis from an owner: its horizon (R13), or {@link Horizon#NO_TIME}
  * @param transactionCount from a sink: it rises while the sink commits a batch that the unconfirmed
- *     frame is in or behind. Otherwise it is 0.
+ *     frame or its confirmation waits for. Otherwise it is 0.
  */
 public record RowStatus(
     Subscription subscription,

@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.ColumnType;
+import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.ViewPlan;
 import java.math.BigDecimal;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the derived numbers that a file states with those that its imported row gives. They
+ * Compares the derived values that a file states with those that its imported row gives. They
  * differ if the other columns cover different events, as appended aggregates do. An instance is not
  * thread-safe.
  */
@@ -33,12 +34,14 @@ public final class DerivedColumnCheck {
     firstIndex = parser.listColumnNames().size();
   }
 
-  /** Returns the numeric outputs that are not among {@code importedNames}. */
+  /** Returns the outputs that read an aggregate and are not among {@code importedNames}. */
   static List<OutputColumn.Computed> listColumns(ViewPlan view, List<String> importedNames) {
     return view.outputColumns().stream()
         .filter(OutputColumn.Computed.class::isInstance)
         .map(OutputColumn.Computed.class::cast)
-        .filter(column -> column.type() == ColumnType.BIGINT || column.type() == ColumnType.DECIMAL)
+        .filter(
+            column ->
+                Expression.containsPart(column.value(), Expression.RowValue.class::isInstance))
         .filter(column -> !importedNames.contains(column.name()))
         .toList();
   }
@@ -46,29 +49,58 @@ public final class DerivedColumnCheck {
   /**
    * {@code values} end with those of {@link ImportedRowParser#listDerivedNames}.
    *
-   * @throws IllegalArgumentException if a number differs by more than rounding
+   * @throws IllegalArgumentException if a value differs by more than rounding
    */
-  public void checkRow(ImportedRow row, @Nullable String[] values) {
+  public void checkRow(ImportedRow row, @Nullable String[] values, boolean permitsDecimalComma) {
     boolean isEvaluated = false;
     for (int index = 0; index < columns.size(); index++) {
       String text = values[firstIndex + index];
-      if (text == null || !NUMBER.matcher(text).matches()) {
+      if (text == null) {
         continue;
       }
       if (!isEvaluated) {
         program.evaluateRow(row.key(), 0, row.key().length, row.words(), row.blobs());
         isEvaluated = true;
       }
-      json.clear();
-      program.writeColumn(index, columns.get(index), json);
-      String computed = new String(json.toByteArray(), StandardCharsets.UTF_8);
-      if (!program.getResult(index).isNull
-          && !isClose(new BigDecimal(text), new BigDecimal(computed))) {
+      if (program.getResult(index).isNull) {
+        continue;
+      }
+      String computed = formatResult(index);
+      if (contradicts(columns.get(index).type(), text, computed, permitsDecimalComma)) {
         throw new IllegalArgumentException(
-            "%s is '%s', but the row's other columns give %s; remove the column from the file if that is right"
+            "%s is '%.64s', but the row's other columns give %.64s; remove the column from the file if that is right"
                 .formatted(columns.get(index).name(), text, computed));
       }
     }
+  }
+
+  private String formatResult(int index) {
+    if (columns.get(index).type() == ColumnType.VARCHAR) {
+      Value value = program.getResult(index);
+      return new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
+    }
+    json.clear();
+    program.writeColumn(index, columns.get(index), json);
+    return new String(json.toByteArray(), StandardCharsets.UTF_8);
+  }
+
+  /** A spelling that the import does not read exactly contradicts nothing. */
+  private static boolean contradicts(
+      ColumnType type, String text, String computed, boolean permitsDecimalComma) {
+    if (type == ColumnType.VARCHAR) {
+      return !text.strip().equals(computed.strip());
+    }
+    if (type == ColumnType.BOOLEAN) {
+      return text.strip().equalsIgnoreCase(computed.equals("true") ? "false" : "true");
+    }
+    if (permitsDecimalComma && ImportedNumbers.mayBeGrouped(text)) {
+      return false;
+    }
+    String number = permitsDecimalComma ? text.replace(',', '.') : text;
+    return NUMBER.matcher(number).matches()
+        && (type == ColumnType.TIMESTAMP
+            ? !number.equals(computed)
+            : !isClose(new BigDecimal(number), new BigDecimal(computed)));
   }
 
   private static boolean isClose(BigDecimal stated, BigDecimal computed) {

@@ -3,27 +3,45 @@ package dev.braid.core.record;
 import dev.braid.core.plan.Aggregate;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.ViewPlan;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects an erasure that names no key, which would otherwise erase the row of other events. */
 final class ErasureKeyCheck {
+  /** A grouping column, and the source columns from which it is computed. */
+  private record KeyPart(Value value, List<Value> inputs) {
+    /** A fallback, as in COALESCE, needs only one of its inputs. */
+    boolean lacksInput() {
+      long missingCount = inputs.stream().filter(input -> input.isNull && input.isMissing).count();
+      return missingCount > 0 && (value.isNull || missingCount == inputs.size());
+    }
+
+    boolean isNamed() {
+      return !value.isNull
+          && (inputs.isEmpty() || inputs.stream().anyMatch(input -> !input.isNull));
+    }
+  }
+
   private final Value condition;
   private final String reason;
-
-  /** The columns and elements from which the key is computed. */
-  private final Value[] inputs;
+  private final List<KeyPart> parts;
 
   private ErasureKeyCheck(ViewPlan view, Expression condition, ExpressionProgram program) {
     this.condition = program.addExpression(condition).value;
     reason =
         "in view %s: the record meets delete_when, but lacks a column of the key, or all are null"
             .formatted(view.name());
-    inputs =
+    parts =
         view.listKeyInputs().stream()
-            .flatMap(ErasureKeyCheck::streamInputs)
-            .map(input -> program.addExpression(input).value)
-            .toArray(Value[]::new);
+            .map(
+                key ->
+                    new KeyPart(
+                        program.addStoredValue(key).value,
+                        streamInputs(key)
+                            .map(input -> program.addExpression(input).value)
+                            .toList()))
+            .toList();
   }
 
   /** Returns null unless {@code view} has {@code delete_when}. */
@@ -40,19 +58,13 @@ final class ErasureKeyCheck {
     if (!condition.isTrue()) {
       return null;
     }
-    boolean hasValue = inputs.length == 0;
-    for (Value input : inputs) {
-      if (input.isNull && input.isMissing) {
-        return reason;
-      }
-      hasValue |= !input.isNull;
-    }
-    return hasValue ? null : reason;
+    boolean namesKey =
+        parts.stream().noneMatch(KeyPart::lacksInput) && parts.stream().anyMatch(KeyPart::isNamed);
+    return namesKey ? null : reason;
   }
 
   private static Stream<Expression> streamInputs(Expression expression) {
     return expression instanceof Expression.ColumnReference
-            || expression instanceof Expression.ArrayElement
         ? Stream.of(expression)
         : expression.listOperands().stream().flatMap(ErasureKeyCheck::streamInputs);
   }

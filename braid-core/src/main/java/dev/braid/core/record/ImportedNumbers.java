@@ -37,7 +37,7 @@ final class ImportedNumbers {
               ? "which may be rounded; export it with all its digits"
               : "but must be a number without thousands separators or a unit");
     }
-    if (GROUPED.matcher(number).matches() && (permitsDecimalComma || scale < 3)) {
+    if (mayBeGrouped(number) && (permitsDecimalComma || scale < 3)) {
       throw new IllegalArgumentException(
           "which may have a thousands separator; remove it, or append a 0 to a fraction");
     }
@@ -47,6 +47,11 @@ final class ImportedNumbers {
           scale == 0 ? "but must be an integer" : "but may have only " + scale + " decimal places");
     }
     return unscaled.toBigInteger();
+  }
+
+  /** Returns whether the separator in {@code number} can be that of thousands. */
+  static boolean mayBeGrouped(String number) {
+    return GROUPED.matcher(number).matches();
   }
 
   private static boolean isShortInteger(String text) {

@@ -211,7 +211,9 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     boolean waitsForCommit =
         state == SinkState.COMMITTING
             && (isInOpenTransaction(edge)
-                || readyFrames.stream().anyMatch(ready -> ready.edge() == edge));
+                || readyFrames.stream().anyMatch(ready -> ready.edge() == edge)
+                || committedFrames.stream()
+                    .anyMatch(committed -> committed.frame().edge() == edge));
     long count = writer.countTransactions();
     return waitsForCommit && count > batchStartTransactionCount ? count : 0;
   }

@@ -164,7 +164,7 @@ final class CsvRowReader implements RowReader {
       }
     }
     // Without this check, a file that is cut within its last cell would give a lower number.
-    if (text.lastCharacter != '\n' && text.lastCharacter != '\r') {
+    if (text.lastCharacter != '\n' && text.lastCharacter != '\r' && text.lastCharacter != '"') {
       throw new MalformedFileException(
           records.lineNumber - 1,
           "the last line has no line break, so the file may be cut short; if it is complete, append a line break");

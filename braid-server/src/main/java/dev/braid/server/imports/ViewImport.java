@@ -155,10 +155,7 @@ public final class ViewImport {
     try {
       @Nullable String[] values = text.decodeValues();
       ImportedRow row = parser.parseRow(values, permitsDecimalComma);
-      // Such a file may have a point as its thousands separator.
-      if (!permitsDecimalComma) {
-        derivedColumns.checkRow(row, values);
-      }
+      derivedColumns.checkRow(row, values, permitsDecimalComma);
       return row;
     } catch (IllegalArgumentException invalid) {
       errors.addError(text.lineNumber(), String.valueOf(invalid.getMessage()));

@@ -196,7 +196,8 @@ class ExportRoundTripTest {
       String[] values = text.decodeValues();
       assertThatNoException()
           .isThrownBy(
-              () -> new DerivedColumnCheck(plan.views().get(0), parser).checkRow(row, values));
+              () ->
+                  new DerivedColumnCheck(plan.views().get(0), parser).checkRow(row, values, false));
       rows.put(new String(row.key(), ISO_8859_1), new Row(row.words(), row.blobs()));
     }
     return rows;

@@ -248,6 +248,16 @@ class ViewImportTest {
   }
 
   @Test
+  void derivedValuesOfEveryTypeAreCompared() throws Exception {
+    String view =
+        "SELECT k, COUNT(*) AS c, COUNT(*) > 5 AS b, CASE WHEN COUNT(*) > 5 THEN 'high' ELSE 'low' END AS t, COUNT(*) * 500 AS x FROM s GROUP BY k";
+    String header = "k;c;b;t;x\n";
+    assertThat(importRows(view, header + "a;2;f;low;1.000\nb;9;TRUE;high;\"4500,0\"")).hasSize(2);
+    assertThatThrownBy(() -> importRows(view, header + "a;2;true;;\nb;2;;high;\nc;2;;;10\n"))
+        .hasMessageContainingAll("rows:2: b is 'true'", "rows:3: t is 'high'", "rows:4: x is '10'");
+  }
+
+  @Test
   void rowsThatOnlyResembleAMistakeAreImported() throws Exception {
     String view = "SELECT k, COUNT(*) AS c, MAX(n) AS m FROM s GROUP BY k";
     assertThat(importRows(view, "k,c,m\nNULL,10,\"\"\n\uFFFD,20,\n c,30,1\n "))

@@ -231,7 +231,10 @@ public final class KafkaResultWriter implements ResultWriter {
     return health.findProblem(System.nanoTime());
   }
 
-  /** A transaction that has started is completed, so that it does not block consumers. */
+  /**
+   * A transaction that has started is completed, so that it does not block consumers. That of the
+   * first rows is left to the fence or to its timeout.
+   */
   @Override
   public void close() {
     isClosed = true;
@@ -488,6 +491,11 @@ public final class KafkaResultWriter implements ResultWriter {
                           // another job can take it, which does not fence this writer.
                           checkNoOtherRecords(
                               upload, offset -> offset == 0 || isLargeTopic() || !hasCommittedRows);
+                          if (!hasCommittedRows) {
+                            // The successor of a deleted job need not have written to these
+                            // partitions.
+                            checkOpen();
+                          }
                           records.removeRecords(upload.getRecordCounts());
                           return upload;
                         }));
