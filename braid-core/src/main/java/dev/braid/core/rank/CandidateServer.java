@@ -128,6 +128,9 @@ public final class CandidateServer {
     rankings.forEach(ranking -> indexes.computeIfAbsent(ranking, this::createIndex));
     if (hasRemoved && indexes.isEmpty()) {
       discardCandidates();
+    } else if (hasRemoved) {
+      fullScanRequestNanos = needsScan() ? fullScanRequestNanos : Clock.NEVER;
+      fullScan = indexes.values().stream().anyMatch(RankingIndex::isScanning) ? fullScan : null;
     }
   }
 

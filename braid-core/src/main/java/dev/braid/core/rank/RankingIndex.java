@@ -127,6 +127,11 @@ final class RankingIndex {
     return needsScan;
   }
 
+  boolean isScanning() {
+    return state == State.SCANNING
+        || windowsByStart.values().stream().anyMatch(window -> window.state == State.SCANNING);
+  }
+
   void startScan() {
     needsScan = false;
     state = state == State.AWAITING_SCAN ? State.SCANNING : state;

@@ -62,26 +62,19 @@ final class RankingFixture implements Clock, JobPlacement {
   long maxStepBytes;
   long maxStateBytes;
 
-  private final JobTopology topology;
+  private final int ownerCount;
   private final KeyCodec codec;
   private final KeyRouter router;
   private final MemoryBudget memory;
   private final Outbox outbox = new Outbox(ENDPOINT);
   private final Ranker ranker;
   private final TopReader reader;
+  private JobTopology topology;
   private long nanos;
 
   RankingFixture(String views, int ownerCount, long areaBytes) {
-    topology =
-        new JobTopology(
-            1,
-            "job",
-            "job-0",
-            SalesJob.compileJob(views),
-            Parallelism.ofAggregateCount(ownerCount),
-            HotKeyPolicy.DEFAULT,
-            new InputTopic("events", List.of(0L)),
-            List.of());
+    this.ownerCount = ownerCount;
+    topology = createTopology(views);
     codec = new KeyCodec(topology.plan().views().get(0));
     router = new KeyRouter(topology);
     memory = new MemoryBudget(area -> areaBytes);
@@ -99,6 +92,13 @@ final class RankingFixture implements Clock, JobPlacement {
             jobId -> this,
             (request, onRows) ->
                 onRows.accept(request.keys().stream().map(this::readRow).toList()));
+  }
+
+  /** {@code views} must differ only in their rankings. */
+  void updateJob(String views) {
+    topology = createTopology(views);
+    ranker.handlePlacementChange();
+    owners.forEach(owner -> owner.candidates.handlePlacement());
   }
 
   Owner findOwner(String... columns) {
@@ -188,6 +188,18 @@ final class RankingFixture implements Clock, JobPlacement {
   @Override
   public Endpoint getEndpoint(TaskId task) {
     return ENDPOINT;
+  }
+
+  private JobTopology createTopology(String views) {
+    return new JobTopology(
+        1,
+        "job",
+        "job-0",
+        SalesJob.compileJob(views),
+        Parallelism.ofAggregateCount(ownerCount),
+        HotKeyPolicy.DEFAULT,
+        new InputTopic("events", List.of(0L)),
+        List.of());
   }
 
   private void handleMessage(Message message) {

@@ -92,6 +92,23 @@ class RankingLimitsTest {
   }
 
   @Test
+  void removedRankingsLeaveNeitherARunningNorAWaitingScanAsAProblem() {
+    fixture = new RankingFixture(SELLERS + defineRankings(1, 1), 1, AREA_BYTES);
+    fixture.runFor(SECOND);
+    fixture.pageLatencyNanos = 80 * SECOND;
+    for (int rankingCount : new int[] {2, 3, 1}) {
+      fixture.updateJob(SELLERS + defineRankings(rankingCount, 1));
+      fixture.runFor(SECOND);
+    }
+
+    for (int read = 0; read < 10; read++) {
+      assertThat(fixture.readTop(0, TopRequest.NO_WINDOW, 1).rankedThroughMillis()).isPositive();
+      fixture.runFor(10 * SECOND);
+      assertThat(fixture.listProblems()).isEmpty();
+    }
+  }
+
+  @Test
   void candidatesOfManyWindowsAndRankingsFitTheAreaAndStayExact() {
     fixture = new RankingFixture(WINDOWED_SELLERS + defineRankings(3, 1_000), 4, AREA_BYTES);
     fixture.runFor(SECOND);
