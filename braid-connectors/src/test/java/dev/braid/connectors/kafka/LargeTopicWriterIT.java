@@ -89,6 +89,7 @@ class LargeTopicWriterIT extends ProxiedBrokerTestBase {
 
     assertThatThrownBy(() -> result.get(KafkaFixture.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
         .hasStackTraceContaining("is closed");
+    KafkaFixture.waitUntil(() -> getTransactionState(job) == TransactionState.COMPLETE_ABORT);
   }
 
   /** Kafka would abort a transaction that outlasts its timeout, and so fence its writer. */

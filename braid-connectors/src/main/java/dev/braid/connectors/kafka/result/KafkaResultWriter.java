@@ -233,7 +233,7 @@ public final class KafkaResultWriter implements ResultWriter {
 
   /**
    * A transaction that has started is completed, so that it does not block consumers. That of the
-   * first rows is left to the fence or to its timeout.
+   * first rows is aborted.
    */
   @Override
   public void close() {
@@ -484,21 +484,23 @@ public final class KafkaResultWriter implements ResultWriter {
                     .thenCompose(ignored -> createProtocol().checkTimestamp(timestampMillis))
                     .thenApply(
                         ignored -> {
-                          // A partition that was empty at the initialization has no marker of this
-                          // writer, so its leader may since have accepted a predecessor's delayed
-                          // request. In a large topic, so it may from release 0.5.0. While the
-                          // topic has no rows,
-                          // another job can take it, which does not fence this writer.
-                          checkNoOtherRecords(
-                              upload, offset -> offset == 0 || isLargeTopic() || !hasCommittedRows);
-                          if (!hasCommittedRows) {
-                            // The successor of a deleted job need not have written to these
-                            // partitions.
-                            checkOpen();
-                          }
+                          checkUpload(upload, identity);
                           records.removeRecords(upload.getRecordCounts());
                           return upload;
                         }));
+  }
+
+  /** Throws unless the transaction of {@code upload} may be committed. */
+  private void checkUpload(TransactionUpload upload, ProducerIdAndEpoch identity) {
+    // While a topic has no rows, a deleted job's successor can take it, and fences nobody.
+    if (isClosed && !hasCommittedRows) {
+      Futures.ignoreOutcome(coordinator.abortTransaction(identity));
+      throw createClosedFailure();
+    }
+    // A partition that was empty at the initialization has no marker of this writer, so its leader
+    // may since have accepted a predecessor's delayed request. In a large topic, so it may from
+    // release 0.5.0.
+    checkNoOtherRecords(upload, offset -> offset == 0 || isLargeTopic() || !hasCommittedRows);
   }
 
   private CompletableFuture<TransactionUpload> uploadBatches(
@@ -614,7 +616,11 @@ public final class KafkaResultWriter implements ResultWriter {
   private void checkOpen() {
     claim.checkNotLost();
     if (isClosed) {
-      throw new CancellationException("The writer for " + coordinator + " is closed");
+      throw createClosedFailure();
     }
+  }
+
+  private CancellationException createClosedFailure() {
+    return new CancellationException("The writer for " + coordinator + " is closed");
   }
 }

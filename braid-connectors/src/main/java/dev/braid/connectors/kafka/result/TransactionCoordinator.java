@@ -180,12 +180,22 @@ final class TransactionCoordinator {
 
   /** Commits the open transaction, and returns the identity for the next one. */
   CompletableFuture<ProducerIdAndEpoch> commitTransaction(ProducerIdAndEpoch producer) {
+    return endTransaction(producer, /* isCommitted= */ true);
+  }
+
+  /** Has no effect if a later producer has fenced {@code producer}. */
+  CompletableFuture<?> abortTransaction(ProducerIdAndEpoch producer) {
+    return endTransaction(producer, /* isCommitted= */ false);
+  }
+
+  private CompletableFuture<ProducerIdAndEpoch> endTransaction(
+      ProducerIdAndEpoch producer, boolean isCommitted) {
     EndTxnRequestData request =
         new EndTxnRequestData()
             .setTransactionalId(transactionalId)
             .setProducerId(producer.producerId)
             .setProducerEpoch(producer.epoch)
-            .setCommitted(true);
+            .setCommitted(isCommitted);
     return sendRequest(
         new EndTxnRequest.Builder(request, /* isTransactionV2Enabled= */ true),
         EndTxnResponse.class,
