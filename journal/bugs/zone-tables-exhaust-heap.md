@@ -6,8 +6,8 @@
 
 **Cause.** Each expression of a decoded plan had its own `TimeZoneTable`, and each table decoded the rules of all zones, which take 1 to 2 MB.
 
-**Fix.** Equal tables are one instance in a process, through a weak map.
+**Fix.** Equal tables of all zones are one instance in a process, which keeps the last four. My first fix was a synchronized weak map, which `DeterminismTest` forbids in the core.
 
 **Test.** `TimeZoneTest.decodedPlansShareOneCopyOfTheRules`.
 
-**Cost.** Decoding a plan hashes each table's text once.
+**Cost.** Decoding a plan compares each such table's text once, and a process keeps up to 8 MB of rules after their jobs have ended.

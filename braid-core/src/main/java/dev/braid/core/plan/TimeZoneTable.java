@@ -2,7 +2,6 @@ package dev.braid.core.plan;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.lang.ref.WeakReference;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
@@ -10,7 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +18,17 @@ import org.jspecify.annotations.Nullable;
  * the plan, because another JDK would otherwise change a replay (R1). It is thread-safe.
  */
 public final class TimeZoneTable {
-  /** The decoded rules of all zones take over 1 MB, so equal tables are one instance. */
-  private static final Map<String, WeakReference<TimeZoneTable>> TABLES_BY_RULES =
-      new WeakHashMap<>();
+  /** The table of one zone is shorter, and that of all zones has about 35,000 characters. */
+  private static final int MIN_SHARED_LENGTH = 8192;
+
+  private static final int MAX_SHARED_TABLE_COUNT = 4;
+
+  /**
+   * The decoded rules of all zones take over 1 MB, so equal tables are one instance. This has the
+   * latest ones, of which each version of the JDK's rules gives one. No result depends on it.
+   */
+  private static final AtomicReference<List<TimeZoneTable>> SHARED_TABLES =
+      new AtomicReference<>(List.of());
 
   private final String encodedRules;
 
@@ -32,16 +40,20 @@ public final class TimeZoneTable {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static synchronized TimeZoneTable internTable(String encodedRules) {
-    WeakReference<TimeZoneTable> reference = TABLES_BY_RULES.get(encodedRules);
-    TimeZoneTable table = reference == null ? null : reference.get();
-    if (table == null) {
-      table = new TimeZoneTable(encodedRules);
-      // A put would keep the former key, which the new table does not refer to.
-      TABLES_BY_RULES.remove(encodedRules);
-      TABLES_BY_RULES.put(encodedRules, new WeakReference<>(table));
+  static TimeZoneTable internTable(String encodedRules) {
+    TimeZoneTable table = new TimeZoneTable(encodedRules);
+    if (encodedRules.length() < MIN_SHARED_LENGTH) {
+      return table;
     }
-    return table;
+    List<TimeZoneTable> tables =
+        SHARED_TABLES.updateAndGet(
+            shared ->
+                shared.contains(table)
+                    ? shared
+                    : Stream.concat(Stream.of(table), shared.stream())
+                        .limit(MAX_SHARED_TABLE_COUNT)
+                        .toList());
+    return tables.get(tables.indexOf(table));
   }
 
   /** Returns the time whose fields in UTC are those of {@code epochMillis} under {@code rules}. */
