@@ -95,6 +95,7 @@ Each case breaks an [assumption](../docs/promises.md#what-they-assume) about the
   It does, and stops, but reads and a transaction can precede that. To prevent them, every owner that recovers together with a source would have to wait for all sinks, and so for any sink or owner that is down.
   That breaks local recovery for the loss of one machine. But the case is a trade-off, not an impossibility: a restarted source could read the last positions of each result partition itself.
   Every recovery of a source would then wait for 250 partitions of each sink, and reads that no topic covers would stay unprotected. That was not built. `RestoredKafkaScheduleTest.noReadPrecedesTheSinksReportOfAMemorySnapshot` is the expected failure.
+  [Sent positions](sent-positions.md) later closed this case, unless the coordinators have restarted too.
 
 ## No wrong answer
 

@@ -273,6 +273,7 @@ The goal was 100,000. A seed takes about 0.6 s of CPU time, and the cores were s
 | -4999610, 50019528, 50028812, 400101249, 50039702 | No convergence within 60 s | Each passes with five times the timeout, which was tried only for this diagnosis. The first has 1 byte of credit. In the next two, backups wait for a budget of 20 KiB/s, which `RateLimiter` grants without a queue. |
 | 400100072, 400100402, 800100747, and nine more | `MemoryChecker` | The first two have [the smallest frames or segments](bugs/smallest-limits-exceed-simulation-checks.md). In the third, simulated reads bypass the reservation of HTTP requests. The others were not examined, and the worst held 1.6 times its limit. |
 
+The first two rows were fixed later: [a missing batch](bugs/missing-batch-releases-its-cursor.md), and [the skip](bugs/skip-starts-after-replaced-records.md).
 The 990 seeds that ran with the new checksums had missed the first two rows. Those failed 5 of the 1,000 seeds that restore Kafka.
 
 ## Cost

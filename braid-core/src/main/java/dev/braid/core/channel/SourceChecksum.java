@@ -24,6 +24,11 @@ public record SourceChecksum(int sourceEpoch, BatchChecksum batch) {
         : new SourceChecksum(sourceEpoch, batch);
   }
 
+  /** Returns {@code other} only if its batch ends later. */
+  public SourceChecksum selectLater(SourceChecksum other) {
+    return other.batch.lastOffset() > batch.lastOffset() ? other : this;
+  }
+
   public static @Nullable SourceChecksum readFrom(ByteReader reader, long baseOffset) {
     int sourceEpoch = reader.readVarInt() - 1;
     return sourceEpoch < 0

@@ -110,6 +110,15 @@ public sealed interface ControlMessage {
   record CrashReport(int session, int jobId, TaskId task, int epoch, String cause)
       implements ControlMessage {}
 
+  /** A worker sends the positions of its sources when they change, and with each heartbeat. */
+  record SentPositionReport(List<SentPosition> positions) implements ControlMessage {}
+
+  /** A worker asks for the position of a source whose epochs before {@code epoch} are fenced. */
+  record SentPositionRequest(long taskKey, int epoch) implements ControlMessage {}
+
+  /** A coordinator answers the request for {@code epoch}. */
+  record SentPositionReply(int epoch, SentPosition position) implements ControlMessage {}
+
   /** A worker is about to exit. It repeats this with each heartbeat. */
   record ExitRequest(int session) implements ControlMessage {}
 

@@ -16,6 +16,9 @@ import dev.braid.core.control.ControlMessage.PreloadedTasks;
 import dev.braid.core.control.ControlMessage.RelayedReports;
 import dev.braid.core.control.ControlMessage.RelayedStatus;
 import dev.braid.core.control.ControlMessage.RuleSwitchRequest;
+import dev.braid.core.control.ControlMessage.SentPositionReply;
+import dev.braid.core.control.ControlMessage.SentPositionReport;
+import dev.braid.core.control.ControlMessage.SentPositionRequest;
 import dev.braid.core.control.ControlMessage.SessionEnded;
 import dev.braid.core.control.ControlMessage.StateCopy;
 import dev.braid.core.control.ControlMessage.StateCopyRequest;
@@ -202,7 +205,28 @@ public final class MessageCodec {
               reader ->
                   new PreloadedTasks(
                       reader.readVarInt(), FieldCodec.readList(reader, ByteReader::readVarLong))),
-          new Format<>(WriteNotice.class, (writer, notice) -> {}, reader -> new WriteNotice()));
+          new Format<>(WriteNotice.class, (writer, notice) -> {}, reader -> new WriteNotice()),
+          new Format<>(
+              SentPositionReport.class,
+              (writer, report) ->
+                  FieldCodec.writeList(
+                      writer, report.positions(), (element, position) -> position.writeTo(element)),
+              reader ->
+                  new SentPositionReport(FieldCodec.readList(reader, SentPosition::readFrom))),
+          new Format<>(
+              SentPositionRequest.class,
+              (writer, request) -> {
+                writer.writeVarLong(request.taskKey());
+                writer.writeVarLong(request.epoch());
+              },
+              reader -> new SentPositionRequest(reader.readVarLong(), reader.readVarInt())),
+          new Format<>(
+              SentPositionReply.class,
+              (writer, reply) -> {
+                writer.writeVarLong(reply.epoch());
+                reply.position().writeTo(writer);
+              },
+              reader -> new SentPositionReply(reader.readVarInt(), SentPosition.readFrom(reader))));
 
   private record Format<T extends ControlMessage>(
       Class<T> type, BiConsumer<ByteWriter, T> encoder, Function<ByteReader, T> decoder) {
@@ -245,13 +269,13 @@ public final class MessageCodec {
   }
 
   /** Reads only the envelope's header, or throws {@link FormatException}. */
-  public static boolean isHeartbeat(byte[] bytes) {
+  public static Class<? extends ControlMessage> readType(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     reader.checkFormatVersion("control message", FORMAT_VERSION);
     reader.readLong();
     reader.readString();
     int typeIndex = reader.readByte();
-    return typeIndex < FORMATS.size() && FORMATS.get(typeIndex).type() == Heartbeat.class;
+    return typeIndex < FORMATS.size() ? FORMATS.get(typeIndex).type() : ControlMessage.class;
   }
 
   /** Writes the fields that a grant repeats, which are all but the health and the lease status. */

@@ -28,6 +28,7 @@ import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.grant.GrantLog;
 import dev.braid.core.coordinator.grant.LeaseGranter;
 import dev.braid.core.coordinator.grant.PauseDetector;
+import dev.braid.core.coordinator.grant.SentPositionTable;
 import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.coordinator.peer.Membership;
 import dev.braid.core.coordinator.peer.PauseGuard;
@@ -70,6 +71,9 @@ import org.jspecify.annotations.Nullable;
  * Call {@link #step} after any of them.
  */
 public final class Coordinator {
+  /** The result of {@link #receiveMessage} that need not be run. */
+  public static final Runnable NO_REMAINING_WORK = () -> {};
+
   private final Clock clock;
   private final ControlSettings settings;
   private final Consumer<String> onFatalError;
@@ -86,6 +90,7 @@ public final class Coordinator {
   private final StateCopier stateCopier;
   private final GrantLog grants;
   private final LeaseGranter granter;
+  private final SentPositionTable sentPositions;
   private final FailureDetector detector;
   private final PeerTracker peers;
   private final ReportTable reports;
@@ -154,6 +159,7 @@ public final class Coordinator {
             this::haltProcess);
     granter =
         new LeaseGranter(environment, coordinatorSettings, node.address(), grants, grantSection);
+    sentPositions = new SentPositionTable(environment.transport(), node.address(), grantSection);
     detector = new FailureDetector(clock, settings);
     pauseGuard = new PauseGuard(clock, settings, replica, peers);
     fenceNotifier = new FenceNotifier(messenger);
@@ -268,7 +274,13 @@ public final class Coordinator {
    * arrival. Both parts can throw {@link FormatException}.
    */
   public Runnable receiveMessage(byte[] bytes) {
-    if (MessageCodec.isHeartbeat(bytes)) {
+    Class<? extends ControlMessage> type = MessageCodec.readType(bytes);
+    if (type == ControlMessage.SentPositionReport.class
+        || type == ControlMessage.SentPositionRequest.class) {
+      sentPositions.handleEnvelope(MessageCodec.decodeEnvelope(bytes));
+      return NO_REMAINING_WORK;
+    }
+    if (type == Heartbeat.class) {
       Envelope envelope = MessageCodec.decodeEnvelope(bytes);
       if (granter.tryGrantLease(envelope)) {
         long arrivalNanos = clock.getNanos();
@@ -586,6 +598,7 @@ public final class Coordinator {
       }
       membership.handleState(current);
       granter.handleState(current, createPermit());
+      sentPositions.handleState(current);
       recoveries.handleStateChange(previous, current, change);
       planner.handleStateChange(previous, current, change);
       reports.handleStateChange(previous, current);

@@ -1,5 +1,6 @@
 package dev.braid.core.host;
 
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 
@@ -15,6 +16,9 @@ public interface HostListener {
 
   /** Called repeatedly while a source's switch to the current input rules is not stored (R1). */
   void handleSwitchProposal(SwitchProposal proposal);
+
+  /** Called whenever a source has fetched a later batch. Only a cluster keeps it (R7). */
+  default void handleSentPosition(int jobId, TaskId source, SourceChecksum position) {}
 
   /** Called after each refresh of a task that is preloaded here, once it is ready to move. */
   void handlePreload(int jobId, TaskId task);

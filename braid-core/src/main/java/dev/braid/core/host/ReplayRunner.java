@@ -6,6 +6,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
@@ -15,6 +16,7 @@ import dev.braid.core.source.ReplayTask;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -53,6 +55,8 @@ final class ReplayRunner {
   private @Nullable ReplayBasis finalBasis;
   private @Nullable TaskContext context;
   private @Nullable ReplayTask task;
+  private @Nullable SourceChecksum inheritedPosition;
+  private @Nullable SourceChecksum polledPosition;
   private int taskCount;
   private long sentOffset;
 
@@ -84,6 +88,11 @@ final class ReplayRunner {
     source = restoredTask instanceof SourceTask sourceTask ? sourceTask : null;
   }
 
+  /** Must precede the start of the source task, and the first {@link #step}. */
+  void setInheritedPosition(@Nullable SourceChecksum position) {
+    inheritedPosition = position;
+  }
+
   void handlePlacement(JobPlacement placement) {
     if (context != null) {
       context.setPlacement(placement);
@@ -100,6 +109,8 @@ final class ReplayRunner {
       maxHead = Long.MAX_VALUE;
       closeTask();
       source.setReplayedOffset(sentOffset);
+      // A replay task sends nothing before it has checked inheritedPosition.
+      source.checkInheritedPosition(selectLater(inheritedPosition, polledPosition));
     }
   }
 
@@ -164,6 +175,18 @@ final class ReplayRunner {
     return deadlineNanos;
   }
 
+  /**
+   * Returns the last batch that the epoch may have sent, if that is later than at the last call.
+   */
+  @Nullable SourceChecksum pollSentPosition() {
+    SourceChecksum previous = polledPosition;
+    polledPosition =
+        selectLater(
+            selectLater(previous, source == null ? null : source.findSentPosition()),
+            task == null ? null : task.findSentPosition());
+    return Objects.equals(polledPosition, previous) ? null : polledPosition;
+  }
+
   void collectStatistics(TaskStatistics statistics) {
     long recordCount = backfilledRecordCount + (task == null ? 0 : task.getBackfilledRecordCount());
     if (recordCount > 0) {
@@ -177,6 +200,11 @@ final class ReplayRunner {
       case EXTERNAL, STATE_LOST, STATE_OUTDATED, FUNCTION_FAILED -> true;
       default -> false;
     };
+  }
+
+  private static @Nullable SourceChecksum selectLater(
+      @Nullable SourceChecksum first, @Nullable SourceChecksum second) {
+    return first == null ? second : second == null ? first : first.selectLater(second);
   }
 
   private boolean isSourceUnavailable() {
@@ -229,6 +257,7 @@ final class ReplayRunner {
             ++taskCount,
             basis != null ? basis : ReplayBasis.createEmpty(context),
             maxHead,
+            hasSourceHead() ? null : inheritedPosition,
             chunkBudget);
     scheduleStep(0);
   }

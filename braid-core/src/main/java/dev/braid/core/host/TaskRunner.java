@@ -7,6 +7,7 @@ import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
@@ -118,6 +119,7 @@ final class TaskRunner {
                 assignment.task(),
                 () -> deadlineNanos = 0)
             : null;
+    replays.setInheritedPosition(assignment.inheritedPosition());
     this.assignment = assignment;
     this.placement = placement;
     this.parallelism =
@@ -210,6 +212,7 @@ final class TaskRunner {
     assignment = newAssignment;
     placement = newPlacement;
     setStopProgress(stopProgress.withRequestId(assignment.stopRequestId()));
+    replays.setInheritedPosition(assignment.inheritedPosition());
     replays.handlePlacement(newPlacement);
     handleLoadedEvent(current -> current.handlePlacement(newPlacement));
     if (!isRestored() && loaded != null && loaded.isOutdated()) {
@@ -248,9 +251,15 @@ final class TaskRunner {
   /** Steps the task if it is due and {@code hasLease}, and returns the time of the next call. */
   long step(long nowNanos, boolean hasLease) {
     long epochDeadline = stepEpoch(nowNanos, hasLease);
-    return hasLease && assignment.isFenced()
-        ? Math.min(epochDeadline, replays.step(nowNanos))
-        : epochDeadline;
+    if (!hasLease || !assignment.permitsStart()) {
+      return epochDeadline;
+    }
+    long replayDeadline = replays.step(nowNanos);
+    SourceChecksum position = replays.pollSentPosition();
+    if (position != null) {
+      environment.listener().handleSentPosition(assignment.jobId(), assignment.task(), position);
+    }
+    return Math.min(epochDeadline, replayDeadline);
   }
 
   private long stepEpoch(long nowNanos, boolean hasLease) {
@@ -402,7 +411,7 @@ final class TaskRunner {
       return;
     }
     replays.setSource(task);
-    if (state == TaskState.RESTORING && assignment.isFenced()) {
+    if (state == TaskState.RESTORING && assignment.permitsStart()) {
       maybeStartTask(current, task);
     }
     if (assignment.isHandingOver() && task.prepareHandover(handoverRequestNanos)) {

@@ -149,6 +149,11 @@ public final class ClusterState {
     return job == null ? null : job.getPlacement(TaskId.unpack((int) key));
   }
 
+  /** Returns whether the job of the task with a {@link TaskPlacement#packKey key} exists. */
+  public boolean hasJobOfTask(long key) {
+    return jobs.containsKey((int) (key >>> Integer.SIZE));
+  }
+
   /** Returns the tasks of all jobs that have ever been placed, including dropped ones. */
   public List<TaskPlacement> listPlacements() {
     return jobs.values().stream()

@@ -51,9 +51,10 @@ final class ChecksumCheck {
   private final NavigableSet<SourceChecksum> pendingChecksums = new TreeSet<>(OFFSET_ORDER);
 
   /**
-   * A cursor beyond the partition's end is reported as such, unless the partition regrows first.
+   * The batches whose last lookup was {@link BatchStatus#MISSING}. Their statuses stay withheld,
+   * because the partition can regrow in the same leader epoch.
    */
-  private final List<SourceChecksum> missingChecksums = new ArrayList<>();
+  private final NavigableSet<SourceChecksum> missingChecksums = new TreeSet<>(OFFSET_ORDER);
 
   /** The present batches beyond {@link #readOffset}, which no reader verifies yet. */
   private final List<SourceChecksum> unreadChecksums = new ArrayList<>();
@@ -112,7 +113,13 @@ final class ChecksumCheck {
   }
 
   boolean hasPendingLookups() {
-    return pendingChecksums.stream().anyMatch(checksum -> !isChecked(checksum));
+    return pendingChecksums.stream()
+        .anyMatch(checksum -> !isChecked(checksum) && !missingChecksums.contains(checksum));
+  }
+
+  /** Returns the end offset of the highest batch that is {@link BatchStatus#MISSING}, or 0. */
+  long getMissingEndOffset() {
+    return missingChecksums.isEmpty() ? 0 : missingChecksums.last().batch().lastOffset() + 1;
   }
 
   BatchChecksum getLastPresentBatch() {
@@ -129,7 +136,6 @@ final class ChecksumCheck {
     }
     if (pendingChecksums.isEmpty()) {
       pendingChecksums.addAll(missingChecksums);
-      missingChecksums.clear();
     }
     SourceChecksum checksum = pendingChecksums.last();
     isRequesting = true;
@@ -149,7 +155,10 @@ final class ChecksumCheck {
           .createMismatchFailure(context.getTopology().describePartition(context.getId().index()));
     }
     boolean coversEarlierBatches = status == BatchStatus.PRESENT || status == BatchStatus.DELETED;
-    if (coversEarlierBatches && checksum.sourceEpoch() != SourceChecksum.REPLAY_EPOCH) {
+    missingChecksums.remove(checksum);
+    if (status == BatchStatus.MISSING) {
+      missingChecksums.add(checksum);
+    } else if (coversEarlierBatches && checksum.sourceEpoch() != SourceChecksum.REPLAY_EPOCH) {
       checkedOffsets.merge(checksum.sourceEpoch(), batch.lastOffset(), Math::max);
     } else {
       comparedChecksums.add(checksum);
@@ -166,9 +175,6 @@ final class ChecksumCheck {
             coversEarlierBatches
                 && other.sourceEpoch() == checksum.sourceEpoch()
                 && isCoveredByLaterBatch(other));
-    if (status == BatchStatus.MISSING) {
-      missingChecksums.add(checksum);
-    }
     if (pendingChecksums.isEmpty() && !missingChecksums.isEmpty()) {
       retryNanos = context.getNanos() + context.getSettings().retryIntervalNanos();
     }
@@ -197,8 +203,8 @@ final class ChecksumCheck {
     messages.forEach(onReleased);
   }
 
-  private void addChecksum(@Nullable SourceChecksum checksum) {
-    if (checksum != null && !isChecked(checksum)) {
+  void addChecksum(@Nullable SourceChecksum checksum) {
+    if (checksum != null && !isChecked(checksum) && !missingChecksums.contains(checksum)) {
       pendingChecksums.add(checksum);
     }
   }
@@ -207,13 +213,13 @@ final class ChecksumCheck {
     return isChecked(status.checksum()) && isChecked(findSlotChecksum(status));
   }
 
-  private boolean isChecked(@Nullable SourceChecksum checksum) {
+  boolean isChecked(@Nullable SourceChecksum checksum) {
     return checksum == null
         || isCoveredByLaterBatch(checksum)
         || comparedChecksums.contains(checksum);
   }
 
-  private boolean isCoveredByLaterBatch(SourceChecksum checksum) {
+  boolean isCoveredByLaterBatch(SourceChecksum checksum) {
     return checksum.batch().lastOffset()
         <= checkedOffsets.getOrDefault(checksum.sourceEpoch(), -1L);
   }

@@ -82,6 +82,18 @@ final class InputHalt {
     loss = mismatch;
   }
 
+  /**
+   * Takes the finding that records were lost within the present leader epoch. Kafka then reports
+   * the end of its log as the truncation, although new records may precede that offset.
+   */
+  void discardTruncationOffset() {
+    if (loss.kind() == Diagnosis.Kind.TRUNCATED) {
+      loss =
+          new Diagnosis(Diagnosis.Kind.DIVERGED, loss.partition(), 0, 0, loss.sentOffset())
+              .withLastRead(loss.lastRead());
+    }
+  }
+
   void stopServing() {
     isServing = false;
   }

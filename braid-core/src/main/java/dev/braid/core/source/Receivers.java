@@ -144,7 +144,7 @@ final class Receivers {
       return -1;
     }
     if (status.slotPosition() != null) {
-      unreadSlotOffsets.merge(status.getAppliedLeaderEpoch(), status.getAppliedOffset(), Math::max);
+      addUnreadOffset(status.getAppliedOffset(), status.getAppliedLeaderEpoch());
     }
     backupCursors[receiver] = status.backupCursor();
     pendingBackupCursors[receiver] =
@@ -229,6 +229,11 @@ final class Receivers {
     if (section >= 0) {
       EntryCodec.copyEntries(batch.openSection(section), target);
     }
+  }
+
+  /** Makes each frame check that the record before {@code offset} is from {@code leaderEpoch}. */
+  void addUnreadOffset(long offset, int leaderEpoch) {
+    unreadSlotOffsets.merge(leaderEpoch, offset, Math::max);
   }
 
   /** Stops the source if a cursor covers another record than the source has read at that offset. */

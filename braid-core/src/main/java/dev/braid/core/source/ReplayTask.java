@@ -57,6 +57,7 @@ public final class ReplayTask implements Backfill.Listener {
   private final PartitionMonitor monitor;
   private final OutputBuffer buffer;
   private final ChecksumCheck checksums;
+  private final InheritedPositionCheck inheritedPosition;
 
   /** The selected receivers among those whose status {@link #checksums} withholds. */
   private final Set<TaskId> selectedReceivers = new HashSet<>();
@@ -73,12 +74,14 @@ public final class ReplayTask implements Backfill.Listener {
    *
    * @param replayNumber positive, and unique within the epoch
    * @param maxHead an offset beyond which no epoch has sent or will send while this task runs
+   * @param uncheckedPosition that of the earlier epochs, unless the source task has checked it
    */
   public ReplayTask(
       TaskContext context,
       int replayNumber,
       ReplayBasis basis,
       long maxHead,
+      @Nullable SourceChecksum uncheckedPosition,
       ChunkBudget chunkBudget) {
     int partition = context.getId().index();
     this.context = context;
@@ -118,7 +121,10 @@ public final class ReplayTask implements Backfill.Listener {
                     selectedReceivers.remove(message.header().sender())));
     this.firstServableOffset = basis.trimOffset();
     this.isTrimOffsetKnown = firstServableOffset != ReplayBasis.UNKNOWN_TRIM_OFFSET;
-    this.highestSeenOffset = basis.progress().head();
+    this.inheritedPosition = new InheritedPositionCheck(context, input, checksums);
+    inheritedPosition.startCheck(uncheckedPosition, gaps);
+    this.highestSeenOffset =
+        Math.max(basis.progress().head(), inheritedPosition.getCheck().offset());
   }
 
   /**
@@ -156,7 +162,13 @@ public final class ReplayTask implements Backfill.Listener {
 
   /** Does a bounded amount of work, and returns the time of the next call. */
   public long step(long nowNanos) {
-    long deadline = Math.min(checksums.step(nowNanos), monitor.step(nowNanos, highestSeenOffset));
+    long seenOffset = Math.max(highestSeenOffset, checksums.getMissingEndOffset());
+    long deadline = Math.min(checksums.step(nowNanos), monitor.step(nowNanos, seenOffset));
+    PartitionOffsets offsets = monitor.getOffsets();
+    if (offsets != null && !inheritedPosition.isPassed()) {
+      deadline = Math.min(deadline, inheritedPosition.step(nowNanos));
+      handleOffsets(offsets);
+    }
     updateTruncationStatus();
     if (output != null) {
       deadline = Math.min(deadline, output.sender().step(nowNanos));
@@ -190,6 +202,14 @@ public final class ReplayTask implements Backfill.Listener {
         : current.backfill().findUnreadOffset(startNanos).stream()
             .filter(offset -> offset < current.head())
             .findFirst();
+  }
+
+  /** Returns a batch that covers all that this task has sent, or null. */
+  public @Nullable SourceChecksum findSentPosition() {
+    return output == null
+        ? null
+        : SourceChecksum.ofBatch(
+            SourceChecksum.REPLAY_EPOCH, output.backfill().getPolledChecksum());
   }
 
   public long getBackfilledRecordCount() {
@@ -278,7 +298,9 @@ public final class ReplayTask implements Backfill.Listener {
 
   private void handleOffsets(PartitionOffsets offsets) {
     // A stored head counts only while no epoch sends beyond it (R14).
-    if (output != null || context.getPlacement().findInputLoss(context.getId()).isPresent()) {
+    if (output != null
+        || !inheritedPosition.isPassed()
+        || context.getPlacement().findInputLoss(context.getId()).isPresent()) {
       return;
     }
     long head = Math.min(maxHead, chooseHead(offsets));
@@ -326,10 +348,7 @@ public final class ReplayTask implements Backfill.Listener {
         evidence.listSilentPartialTasks(),
         evidence.getCheckProgressCount(),
         replayNumber,
-        output == null
-            ? null
-            : SourceChecksum.ofBatch(
-                SourceChecksum.REPLAY_EPOCH, output.backfill().getPolledChecksum()),
+        findSentPosition(),
         last.eventTimes());
   }
 }

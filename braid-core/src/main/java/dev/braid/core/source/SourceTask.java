@@ -83,6 +83,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final PartitionMonitor monitor;
   private final InputHealth health;
   private final ChecksumCheck checksums;
+  private final InheritedPositionCheck inheritedPosition;
   private final FirstBatches firstBatches;
   private final SiblingSources siblings;
   private final long restoredPosition;
@@ -222,6 +223,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.evidence = new TruncationEvidence(context, capturedLeaderEpoch, TruncationStatus.CHECKING);
     this.checksums = new ChecksumCheck(context, input, this::handleMessage);
     checksums.trustOwnEpoch();
+    this.inheritedPosition = new InheritedPositionCheck(context, input, checksums);
 
     this.siblings =
         new SiblingSources(
@@ -275,15 +277,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       throw new FormatException("a source task got a message of type " + message.header().type());
     }
     DeltaStatus status = DeltaStatus.readFrom(message.copyPayload().payload());
-    if ((halt == null || halt.isServing()) && checksums.withholdStatus(message, status)) {
-      return;
-    }
     if (halt != null) {
       halt.recordStatus(message.header(), status);
-      if (!halt.isServing()) {
-        return;
-      }
-    } else if (!evidence.isFinal()) {
+    }
+    if ((halt != null && !halt.isServing()) || checksums.withholdStatus(message, status)) {
+      return;
+    }
+    if (halt == null && !evidence.isFinal()) {
       evidence.recordStatus(message.header(), status);
       updateTruncationStatus();
     }
@@ -311,7 +311,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       return stepHalted(halt, nowNanos);
     }
 
-    long deadline = readRecords(nowNanos) ? nowNanos : Clock.NEVER;
+    long deadline = stepInheritedPosition(nowNanos);
+    deadline = readRecordsOrAwaitHead(nowNanos) ? nowNanos : deadline;
     deadline = Math.min(deadline, reader.step(nowNanos));
     maybeLowerHead();
 
@@ -336,10 +337,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
           Math.min(
               deadline,
               overdueRelease.maybeReleaseLimit(getReleasedLimit(), reader.getPosition(), nowNanos));
-      deadline =
-          Math.min(
-              deadline,
-              monitor.step(nowNanos, Math.max(initialHead, sender.getHighestSeenOffset())));
+      long seenOffset = Math.max(sender.getHighestSeenOffset(), checksums.getMissingEndOffset());
+      deadline = Math.min(deadline, monitor.step(nowNanos, Math.max(initialHead, seenOffset)));
       backup.maybeReplaceBackupBeforeGap(retained.position());
       deadline = Math.min(deadline, checkpointer.step(nowNanos));
       if (stopAlignment != null) {
@@ -443,6 +442,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       halt = createHalt(diagnosis);
       if (halt.getLoss().isTruncation()) {
         firstBatches.listBatches().forEach(checksums::addBatch);
+        checksums.addBatch(getKnownBatch());
       }
       sender.requestNotices();
     }
@@ -554,6 +554,24 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     this.replayedOffset = replayedOffset;
   }
 
+  /** Must precede {@link #start}. {@code position} is that of all earlier senders, if known. */
+  public void checkInheritedPosition(@Nullable SourceChecksum position) {
+    inheritedPosition.startCheck(position, gaps);
+    if (!inheritedPosition.isPassed()) {
+      TruncationCheck check = inheritedPosition.getCheck();
+      receivers.addUnreadOffset(check.offset(), check.leaderEpoch());
+    }
+  }
+
+  /**
+   * Returns a batch that covers all that this task has sent, once it also covers earlier epochs.
+   */
+  public @Nullable SourceChecksum findSentPosition() {
+    return sender.isStarted() && halt == null && inheritedPosition.isPassed()
+        ? SourceChecksum.ofBatch(context.getEpoch(), getKnownBatch())
+        : null;
+  }
+
   public boolean hasHead() {
     return initialHead != SourceProgress.UNKNOWN_HEAD;
   }
@@ -572,6 +590,16 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         observer.getHistory().copyThrough(lastBlock),
         leaderEpochs.copyHistory(),
         evidence.getCheckedLeaderEpoch());
+  }
+
+  private long stepInheritedPosition(long nowNanos) {
+    PartitionOffsets offsets = monitor.getOffsets();
+    if (offsets == null || inheritedPosition.isPassed()) {
+      return Clock.NEVER;
+    }
+    long deadline = inheritedPosition.step(nowNanos);
+    handleOffsets(offsets);
+    return deadline;
   }
 
   private InputHalt createHalt(Diagnosis diagnosis) {
@@ -604,9 +632,12 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
             ? gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()))
             : fromOffset;
     TruncationCheck lastRead = leaderEpochs.createCheck();
-    if (evidence.getHighestCursor().offset() > lastRead.offset()
-        && gaps.findOmittedStart(evidence.getHighestCursor().offset() - 1).isEmpty()) {
-      lastRead = evidence.getHighestCursor();
+    for (TruncationCheck check :
+        List.of(evidence.getHighestCursor(), inheritedPosition.getCheck())) {
+      if (check.offset() > lastRead.offset()
+          && gaps.findOmittedStart(check.offset() - 1).isEmpty()) {
+        lastRead = check;
+      }
     }
     return new Diagnosis(
         diagnosis.kind(),
@@ -626,6 +657,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     long deadline = current.isServing() ? serveReadRecords(nowNanos) : Clock.NEVER;
     if (!BatchChecksum.isMismatch(current.getLoss())) {
       deadline = Math.min(deadline, checksums.step(nowNanos));
+    }
+    if (checksums.getMissingEndOffset() > 0) {
+      current.discardTruncationOffset();
     }
     return isLossConfirmed(current.getLoss())
         ? deadline
@@ -802,6 +836,23 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     }
   }
 
+  /**
+   * A halted source gets no head, which its recovering receivers need before a skip. So deleted
+   * records stop a started source only once it has one. The reader repeats that failure.
+   */
+  private boolean readRecordsOrAwaitHead(long nowNanos) {
+    try {
+      return readRecords(nowNanos);
+    } catch (PermanentFailureException failure) {
+      if (failure.getDiagnosis().kind() == Diagnosis.Kind.DELETED
+          && sender.isStarted()
+          && !hasHead()) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
   /** Returns whether there may be more records to read at once. */
   private boolean readRecords(long nowNanos) {
     int blockLimit = isCurrent ? MAX_LIVE_BLOCKS_PER_STEP : 1;
@@ -822,6 +873,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
    * The monitor first asks after the start, so its answer covers all that fenced epochs have read.
    */
   private void handleOffsets(PartitionOffsets offsets) {
+    if (!inheritedPosition.isPassed()) {
+      return;
+    }
     if (initialHead == SourceProgress.UNKNOWN_HEAD) {
       initialHead = Math.min(offsets.stableOffset(), Math.min(inheritedLimit, storedHead));
       initialHead = Math.max(initialHead, replayedOffset);

@@ -173,6 +173,10 @@ final class SessionTasks {
     }
   }
 
+  boolean hasTask(long taskKey) {
+    return tasks.containsKey(taskKey);
+  }
+
   int countTasks() {
     return tasks.size();
   }

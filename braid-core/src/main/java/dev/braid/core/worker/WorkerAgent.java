@@ -1,6 +1,7 @@
 package dev.braid.core.worker;
 
 import dev.braid.base.runtime.Clock;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.control.ControlEnvironment;
 import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.ControlMessage.EarlySuccessor;
@@ -76,6 +77,8 @@ public final class WorkerAgent {
   private final Set<PartitionCount> partitionCounts = new LinkedHashSet<>();
   private final List<ControlMessage> pendingMeasurements = new ArrayList<>();
   private final Set<Long> preloadedTaskKeys = new TreeSet<>();
+  private final SentPositionExchange sentPositions =
+      new SentPositionExchange(this::broadcastMessage);
   private volatile WorkerRegistration registration;
   private volatile ClusterState state = ClusterState.EMPTY;
   private volatile @Nullable Session session;
@@ -159,6 +162,8 @@ public final class WorkerAgent {
       handleFenceNotice(ended);
     } else if (envelope.message() instanceof EarlySuccessor request) {
       handleEarlySuccessor(request);
+    } else if (envelope.message() instanceof ControlMessage.SentPositionReply reply) {
+      hasNewAssignments |= sentPositions.recordReply(sender, reply, state.getMajorityCount());
     } else if (envelope.message() instanceof ControlMessage.RelayedStatus relayed
         && coordinatorAddresses.contains(relayed.targetAddress())) {
       messenger.sendMessage(relayed.targetAddress(), relayed);
@@ -178,6 +183,10 @@ public final class WorkerAgent {
    */
   public void handlePartitionCount(int jobId, int topicIndex, int partitionCount) {
     partitionCounts.add(new PartitionCount(jobId, topicIndex, partitionCount));
+  }
+
+  public void handleSentPosition(int jobId, TaskId source, SourceChecksum position) {
+    sentPositions.recordPosition(TaskPlacement.packKey(jobId, source), position);
   }
 
   /** Sends this worker's load to the coordinators, if it has a session. */
@@ -320,8 +329,10 @@ public final class WorkerAgent {
         sendObservations(current);
         maybeConnectToSourceWorkers(current);
       }
+      sentPositions.sendWithHeartbeat(
+          now, taskKey -> current != null && current.tasks().hasTask(taskKey));
     }
-    return nextHeartbeatNanos;
+    return Math.min(nextHeartbeatNanos, sentPositions.step(now, state.getSessions().size()));
   }
 
   private void handleGrant(String sender, Grant grant) {
@@ -474,6 +485,7 @@ public final class WorkerAgent {
     List<List<PreloadAssignment>> preloads =
         current.tasks().assignPreloads(state, registration.loopCount());
     for (int loop = 0; loop < loops.size(); loop++) {
+      loops.get(loop).replaceAll(sentPositions::completeAssignment);
       listener.applyAssignment(
           loop, new HostAssignment(current.lease(), jobs, loops.get(loop), preloads.get(loop)));
     }
@@ -481,6 +493,7 @@ public final class WorkerAgent {
 
   private void maybeSendReports(Session current) {
     if (current.tasks().getLastSequence() > sentReportSequence) {
+      sentPositions.flushPositions(environment.clock().getNanos());
       broadcastMessage(current.tasks().collectReports(sentReportSequence));
       sentReportSequence = current.tasks().getLastSequence();
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.base.bytes.FormatException;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DecoderFuzzer;
+import dev.braid.core.channel.SourceChecksum;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.WorkerHealth;
 import dev.braid.core.health.WorkerThread;
@@ -135,6 +137,12 @@ class MessageCodecTest {
         new ControlMessage.SessionEnded(9, -5),
         new ControlMessage.EarlySuccessor(9, 1L << 40, 3, 7),
         new ControlMessage.VersionNotice(5),
+        new ControlMessage.SentPositionReport(
+            List.of(
+                new SentPosition(
+                    1L << 40, new SourceChecksum(3, new BatchChecksum(1L << 50, 7, -9))))),
+        new ControlMessage.SentPositionRequest(1L << 40, 4),
+        new ControlMessage.SentPositionReply(4, new SentPosition(1L << 40, null)),
         new ControlMessage.ExitRequest(9),
         new ControlMessage.LoadReport(
             9,

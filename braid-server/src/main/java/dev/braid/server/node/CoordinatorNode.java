@@ -220,7 +220,8 @@ public final class CoordinatorNode {
   private boolean offerMessage(byte[] message) {
     try {
       Runnable handler = coordinator.receiveMessage(message);
-      return CoreWiring.offerMessage(loop, message, unused -> handler.run());
+      return handler.equals(Coordinator.NO_REMAINING_WORK)
+          || CoreWiring.offerMessage(loop, message, unused -> handler.run());
     } catch (FormatException malformed) {
       CoreWiring.logMalformedMessage(message, malformed);
       return true;

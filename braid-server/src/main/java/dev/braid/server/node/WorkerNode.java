@@ -7,6 +7,7 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.connectors.cache.DirectoryDiskCache;
 import dev.braid.connectors.cache.TimeoutDiskCache;
 import dev.braid.connectors.kafka.KafkaConnectors;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.health.HealthProber;
 import dev.braid.core.host.HostAssignment;
@@ -430,6 +431,11 @@ public final class WorkerNode {
     @Override
     public void handleSwitchProposal(SwitchProposal proposal) {
       heartbeatLoop.execute(() -> agent.handleSwitchProposal(proposal));
+    }
+
+    @Override
+    public void handleSentPosition(int jobId, TaskId source, SourceChecksum position) {
+      heartbeatLoop.execute(() -> agent.handleSentPosition(jobId, source, position));
     }
 
     @Override

@@ -260,6 +260,7 @@ class GapAtUpgradeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void storedGapHidesNoLaterLoss(boolean holdsCheckpoints) {
+    job.simulation.getCluster().dropSentPositions();
     if (holdsCheckpoints) {
       job.holdStoreRequests(job.owner, "put", "");
     }

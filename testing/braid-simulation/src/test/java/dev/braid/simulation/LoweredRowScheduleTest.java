@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class LoweredRowScheduleTest {
   private final ScriptedJob job =
-      new ScriptedJob(
+      ScriptedJob.createWithoutSentPositions(
           options -> {
             options.maxFrameBytes = 1;
             options.spillRowCount = 64;

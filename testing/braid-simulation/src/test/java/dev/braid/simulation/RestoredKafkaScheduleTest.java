@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.ScriptedJob.SOURCE;
+import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.fault.Damage;
+import dev.braid.simulation.fault.RepairOperator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +25,7 @@ class RestoredKafkaScheduleTest {
   private static final int COPIED_EVENT_COUNT = 2;
   private static final int LOST_EVENT_COUNT = 3;
 
-  private final ScriptedJob job = new ScriptedJob();
+  private final ScriptedJob job = ScriptedJob.createWithoutSentPositions();
 
   /** Without an election, the copy is a memory snapshot. */
   @ParameterizedTest
@@ -102,7 +104,7 @@ class RestoredKafkaScheduleTest {
     restoreAndRegrow();
 
     expectFailure(
-        "Rows can precede the report of Kafka's memory snapshot",
+        "Rows can cover less after Kafka loses input while the tasks fail too",
         "OK with version 8 lacks 3 events",
         () -> job.simulation.runFor(8 * SECOND));
   }
@@ -123,6 +125,63 @@ class RestoredKafkaScheduleTest {
     lookups.releaseItems();
 
     assertSourceFindsReplacement();
+  }
+
+  /** The partition regrows just after a lookup has found the batch of the cursors missing. */
+  @Test
+  void completeThroughPassesNoEventThatReplacesALostOne() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    publishLostEvents();
+    job.faults.restartTask(SOURCE, SECOND / 4);
+    job.simulation.runFor(SECOND / 8);
+    puts.dropItems();
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.produceKeyEvents(1);
+    var statuses = job.holdPackets(MessageType.DELTA_STATUS, listReceivers());
+    job.simulation.runFor(SECOND);
+
+    var firstLookups = job.holdKafkaRequests(SOURCE, "compareBatch");
+    statuses.releaseItems();
+    job.runUntilHeld(firstLookups);
+    firstLookups.releaseItems();
+    job.simulation.runFor(10 * MILLISECOND);
+
+    var laterLookups = job.holdKafkaRequests(SOURCE, "compareBatch");
+    job.produceKeyEvents(LOST_EVENT_COUNT - 1);
+    job.simulation.runFor(2 * SECOND);
+
+    // The checker of P5 compares this read's complete_through with the new events.
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version())
+        .isEqualTo(COPIED_EVENT_COUNT + LOST_EVENT_COUNT);
+    laterLookups.releaseItems();
+    assertSourceFindsReplacement();
+  }
+
+  /**
+   * Kafka reports its log's end as the truncation. The record before that is new, but no lookup
+   * shows it: it is in an open transaction, or it is not the first of its leader epoch.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void truncationWithinALeaderEpochHasNoKnownOffset(boolean hasElection) {
+    checkpointCopiedEvents(hasElection);
+    publishLostEvents();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var lookups = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(SECOND);
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.simulation.getProducer().produceEvent(0, List.of(job.key), hasElection);
+    fetches.releaseItems();
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
+    lookups.releaseItems();
+
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(5 * SECOND);
+    job.simulation.getProducer().endTransaction(0, true);
+
+    job.assertConverges();
+    assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
   }
 
   /** The source's live reader has not noticed the restore when the owner needs a backfill. */

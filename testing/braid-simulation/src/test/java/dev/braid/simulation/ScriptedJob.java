@@ -170,6 +170,17 @@ final class ScriptedJob {
     coldEventCount = original.coldEventCount;
   }
 
+  static ScriptedJob createWithoutSentPositions() {
+    return createWithoutSentPositions(options -> {});
+  }
+
+  /** Returns a job whose tasks must find lost input without the coordinators' positions. */
+  static ScriptedJob createWithoutSentPositions(Consumer<Options> configuration) {
+    ScriptedJob job = new ScriptedJob(configuration);
+    job.simulation.getCluster().dropSentPositions();
+    return job;
+  }
+
   /** Appends events of {@link #key} to partition 0. The key is hot after a whole block of them. */
   void produceKeyEvents(int eventCount) {
     for (int index = 0; index < eventCount; index++) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SharedEvidenceScheduleTest {
   private static final TaskId ADDED_SOURCE = TaskId.ofSource(1, 0);
 
-  private ScriptedJob job = new ScriptedJob();
+  private ScriptedJob job = ScriptedJob.createWithoutSentPositions();
 
   @Test
   void ownerWhoseSinkHasNoEvidenceServesNoLowerRow() {
@@ -136,7 +136,7 @@ class SharedEvidenceScheduleTest {
   @Test
   void readsWaitWhileTheCheckOfAnotherOwnerMakesProgress() {
     job =
-        new ScriptedJob(
+        ScriptedJob.createWithoutSentPositions(
             options -> {
               options.maxFrameBytes = 1024;
               options.checkpointIntervalNanos = 600 * SECOND;
@@ -170,7 +170,7 @@ class SharedEvidenceScheduleTest {
   /** Adds a sink to the first view, and a second view without one. Returns a key of that view. */
   private KeyHistory addView(Consumer<ScriptedJob.Options> configuration) {
     job =
-        new ScriptedJob(
+        ScriptedJob.createWithoutSentPositions(
             configuration.andThen(
                 options -> {
                   options.startsWithoutSink = true;

@@ -33,7 +33,7 @@ class TopicChangeTest {
 
   @Test
   void addedAndIdlePartitionsKeepCompleteThroughTrueAndCurrent() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.produceKeyEvents(1);
     job.simulation.runFor(5 * SECOND);
     job.simulation.getKafka().addInputPartition(0);
@@ -48,7 +48,7 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenUnreadOffsetsAreDeleted() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     var fetches = job.holdKafkaRequests(SOURCE, "fetch");
     job.produceKeyEvents(5);
     job.getInputLog().deleteRecordsBefore(3);
@@ -59,7 +59,8 @@ class TopicChangeTest {
 
   @Test
   void onlyTheTaskThatNeedsDeletedOffsetsStops() {
-    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+    ScriptedJob job =
+        ScriptedJob.createWithoutSentPositions(options -> options.bufferBudgetBytes = 1);
     job.faults.restartTask(job.owner, 3 * SECOND);
     job.runWithLoad(2 * SECOND);
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
@@ -71,7 +72,7 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenItsPartitionIsTruncated() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.produceKeyEvents(5);
     job.readUntilKeyIsCurrent();
     job.getInputLog().truncateAt(2);
@@ -83,7 +84,7 @@ class TopicChangeTest {
   @CsvSource({"listOffsets, was truncated below offset 5", "fetch, has read from offset 2 on"})
   void sourceStopsWhenItsPartitionRegrowsPastItsCheckpointWhileEveryTaskIsDown(
       String heldOperation, String expectedCause) {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.produceColdEvents(0, 5);
     runUntilAllEventsAreSaved(job, SOURCE);
     holdTasks(job, job.simulation.getTopology().listTasks(), 60 * SECOND);
@@ -95,7 +96,9 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenItsPartitionRegrowsPastCursorsThatItsCheckpointDoesNotCover() {
-    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    ScriptedJob job =
+        ScriptedJob.createWithoutSentPositions(
+            options -> options.checkpointIntervalNanos = 600 * SECOND);
     job.produceKeyEvents(5);
     job.readUntilKeyIsCurrent();
     holdTasks(job, List.of(SOURCE), 3 * SECOND);
@@ -106,7 +109,7 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenItsPartitionRegrowsPastTheCheckpointOfAReceiver() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.holdStoreRequests(SOURCE, "put", "");
     job.produceKeyEvents(5);
     runUntilAllEventsAreSaved(job, job.owner);
@@ -130,7 +133,7 @@ class TopicChangeTest {
    */
   private static ScriptedJob truncateWithoutCheckpointsOf(
       Function<ScriptedJob, List<TaskId>> selector) {
-    return truncateWithoutCheckpointsOf(new ScriptedJob(), selector);
+    return truncateWithoutCheckpointsOf(ScriptedJob.createWithoutSentPositions(), selector);
   }
 
   private static ScriptedJob truncateWithoutCheckpointsOf(
@@ -157,7 +160,7 @@ class TopicChangeTest {
 
   @Test
   void ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.getInputLog().enableUncleanElection();
 
     // The checkers assert each read of the simulation's clients.
@@ -169,7 +172,7 @@ class TopicChangeTest {
 
   @Test
   void readsWaitForTheSinkWithoutATimeoutIfTheTopicPermitsUncleanElections() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.getInputLog().enableUncleanElection();
     job.produceKeyEvents(5);
     job.readUntilKeyIsCurrent();
@@ -189,7 +192,7 @@ class TopicChangeTest {
   @ValueSource(booleans = {false, true})
   void ownerPublishesNothingAfterPartialTasksOutliveATruncationAndThenFail(
       boolean permitsUncleanElection) {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     if (permitsUncleanElection) {
       job.getInputLog().enableUncleanElection();
     }
@@ -220,7 +223,7 @@ class TopicChangeTest {
 
   @Test
   void ownerWaitsForItsPartialTasksAfterTheSecondRestartOfItsSource() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner), 4);
     job.restartTasks(SOURCE);
     job.simulation.runFor(5 * SECOND);
@@ -245,7 +248,7 @@ class TopicChangeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 4})
   void ownerPublishesNothingWhenItsPartialTasksReturnWithTheLostRecords(int replacementCount) {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     truncateWhileAllTasksAreHeld(job, List.of(SOURCE, job.owner), replacementCount);
 
     listTasksOfKey(job).forEach(job::restartTasks);
@@ -258,7 +261,7 @@ class TopicChangeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
   void ownerPublishesNothingWhenAnotherOwnerSoonReturnsWithTheLostRecords(int replacementCount) {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     truncateWhileAllTasksAreHeld(job, listTasksOfKey(job), replacementCount);
     listTasksOfKey(job).forEach(job::restartTasks);
     job.restartTasks(job.sink);
@@ -274,7 +277,9 @@ class TopicChangeTest {
   /** Partition 0 has no record of its current leader, and partition 1 has no record at all. */
   @Test
   void leaderChangeThatTheSourceHasCheckedMakesNoKeyWaitForAPartialTask() {
-    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+    ScriptedJob job =
+        ScriptedJob.createWithoutSentPositions(
+            options -> options.checkpointIntervalNanos = 600 * SECOND);
     job.produceKeyEvents(3);
     job.readUntilKeyIsCurrent();
     job.simulation.getKafka().getInputLogs().forEach(log -> log.electLeader());
@@ -289,7 +294,7 @@ class TopicChangeTest {
 
   @Test
   void cleanElectionWhileAllTasksAreDownDelaysNoRecovery() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.produceKeyEvents(3);
     job.simulation.runFor(3 * SECOND);
     List<TaskId> tasks = job.simulation.getTopology().listTasks();
@@ -311,7 +316,7 @@ class TopicChangeTest {
   /** The owner that returns first has no evidence of the loss, and none of the lost events. */
   @Test
   void sourceStopsOnceAReceiverRestoresTheOnlyCheckpointThatCoversTheLostRecords() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     var puts =
         listTasksOfKey(job).stream().map(task -> job.holdStoreRequests(task, "put", "")).toList();
     KeyRouter router = new KeyRouter(job.simulation.getTopology());
@@ -341,7 +346,7 @@ class TopicChangeTest {
   @CsvSource({"1, the job read offset 2 in leader epochs 0 and 1", "30, in leader epochs 0 and 1"})
   void sourceStopsWhenABackfillReadsReusedOffsets(int maxFetchOffsetCount, String expectedCause) {
     ScriptedJob job =
-        new ScriptedJob(
+        ScriptedJob.createWithoutSentPositions(
             options -> {
               options.bufferBudgetBytes = 1;
               options.maxFetchOffsetCount = maxFetchOffsetCount;
@@ -361,7 +366,8 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenItsMonitorFindsReusedOffsetsBeforeABackfill() {
-    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
+    ScriptedJob job =
+        ScriptedJob.createWithoutSentPositions(options -> options.bufferBudgetBytes = 1);
     holdTasks(job, List.of(job.owner), 3 * SECOND);
     job.produceKeyEvents(5);
     job.simulation.runFor(SECOND);
@@ -374,7 +380,7 @@ class TopicChangeTest {
 
   @Test
   void truncationOfRecordsThatNoTaskHasReadStopsNothing() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.produceKeyEvents(5);
     job.runUntilCheckpoint(SOURCE);
     holdTasks(job, List.of(SOURCE), 3 * SECOND);
@@ -385,7 +391,7 @@ class TopicChangeTest {
 
   @Test
   void sourcesStopWhenTheInputTopicIsRecreated() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     job.runWithLoad(SECOND);
     job.simulation.getCheckers().getTaskFailure().permitFailures(TaskId.ofSource(1)::equals);
     job.simulation.getKafka().recreateInputTopic();
@@ -394,7 +400,7 @@ class TopicChangeTest {
 
   @Test
   void sinkStopsWhenItsTopicIsRecreatedAndReadsGoOn() {
-    ScriptedJob job = new ScriptedJob();
+    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
     TaskId idleSink = new TaskId(job.sink.kind(), 0, 1 - job.sink.index());
     job.simulation.getCheckers().getTaskFailure().permitFailures(idleSink::equals);
     job.simulation.getKafka().recreateResultTopics();

@@ -30,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Kafka loses acknowledged input and reuses its offsets, at times when a reader cannot tell. */
 class TruncationScheduleTest {
   private ScriptedJob job =
-      new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
+      ScriptedJob.createWithoutSentPositions(
+          options -> options.checkpointIntervalNanos = 600 * SECOND);
 
   @Test
   void completeThroughPassesNoRecordAtAReusedOffset() {
@@ -82,7 +83,7 @@ class TruncationScheduleTest {
   /** The source restarts from a checkpoint whose position lies inside the first gap. */
   @Test
   void backfillBeforeAnAcceptedGapSendsNoRecordAtAReusedOffset() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     var ownerPuts = job.holdStoreRequests(job.owner, "put", "");
     job.produceColdEvents(0, 7);
     job.simulation.runFor(3 * SECOND);
@@ -351,7 +352,7 @@ class TruncationScheduleTest {
 
   @Test
   void sinkWritesRowsOfOtherOwnersWhileAnOwnerLacksLostEvents() {
-    job = new ScriptedJob(options -> options.sinkTaskCount = 1);
+    job = ScriptedJob.createWithoutSentPositions(options -> options.sinkTaskCount = 1);
     var puts = job.holdStoreRequests(job.owner, "put", "");
     KeyHistory otherKey = findKeyOfOtherOwner();
     job.produceKeyEvents(5);
@@ -393,7 +394,7 @@ class TruncationScheduleTest {
   @ParameterizedTest
   @ValueSource(ints = {-1, 0, 20, 50, 100, 200, 400, 800, 1600})
   void lossThatASinkFindsLowersNoRow(int restartDelayMillis) {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     job.produceEvents(20, 1);
     job.simulation.runFor(5 * SECOND);
     losePublishedEvents(() -> job.produceEvents(40, 1));
@@ -414,7 +415,7 @@ class TruncationScheduleTest {
 
   @Test
   void lossThatASinkFindsRemovesNoKey() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     job.produceColdEvents(0, 20);
     job.simulation.runFor(5 * SECOND);
     KeyHistory lostKey = job.simulation.getProducer().getEventKey(0, "k0");
@@ -430,7 +431,7 @@ class TruncationScheduleTest {
   /** No replay changes the key, so the snapshot has no row of it. */
   @Test
   void noReadOmitsAKeyThatOnlyTheResultTopicHas() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     job.produceColdEvents(0, 20);
     job.simulation.runFor(5 * SECOND);
     losePublishedEvents(() -> job.produceEvents(1, 1));
@@ -511,7 +512,7 @@ class TruncationScheduleTest {
   /** The lost events were split, and the snapshot of their partial task changes no slot. */
   @Test
   void lossOfAHotKeyIsFoundOnceItsPartialTaskHasSentASnapshot() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     int checkpointedEventCount = 4 * ScriptedJob.BLOCK_SIZE + 1;
     job.produceKeyEvents(checkpointedEventCount);
     loseEventsOfKey(checkpointedEventCount, false);
@@ -568,7 +569,7 @@ class TruncationScheduleTest {
   /** The restarted sink writes another owner's rows before the owner of the lost events returns. */
   @Test
   void compactionHidesNoLoss() {
-    job = new ScriptedJob(options -> options.sinkTaskCount = 1);
+    job = ScriptedJob.createWithoutSentPositions(options -> options.sinkTaskCount = 1);
     job.produceKeyEvents(2);
     job.produceColdEvents(0, 20);
     job.simulation.runFor(SECOND);
@@ -616,7 +617,7 @@ class TruncationScheduleTest {
   /** The lost events have reached the owner only in a partial task's row. */
   @Test
   void newEventsHideNoLossOfSplitEvents() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     int checkpointedEventCount = 4 * ScriptedJob.BLOCK_SIZE + 1;
     job.produceKeyEvents(checkpointedEventCount);
     loseEventsOfKey(checkpointedEventCount, false);
@@ -668,7 +669,7 @@ class TruncationScheduleTest {
 
   /** Only the owner has the lost events, in a slot, and its own cursor is below them. */
   private void loseEventsOfASlot() {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     // The last event is split. Its marker keeps the edge open on which the lost events arrive.
     job.produceKeyEvents(ScriptedJob.BLOCK_SIZE + 1);
     job.simulation.runFor(3 * SECOND);
@@ -695,7 +696,7 @@ class TruncationScheduleTest {
 
   /** Loses 5 published events of {@code job.key}, which are all that follow the checkpoints. */
   private void loseEventsAfterCheckpoint(int checkpointedEventCount, boolean hasSurvivingOwner) {
-    job = new ScriptedJob();
+    job = ScriptedJob.createWithoutSentPositions();
     job.produceKeyEvents(checkpointedEventCount);
     job.produceColdEvents(0, 20);
     loseEventsOfKey(checkpointedEventCount, hasSurvivingOwner);

@@ -49,6 +49,7 @@ public final class SimulatedCluster {
   private final Map<String, Long> behindMillisByMachine = new TreeMap<>();
   private int identityCount;
   private boolean runsLastRelease;
+  private boolean dropsSentPositions;
 
   public SimulatedCluster(
       Infrastructure infrastructure, ClusterShape shape, NodeLimits limits, TaskObserver observer) {
@@ -66,6 +67,15 @@ public final class SimulatedCluster {
 
   public void setRunsLastRelease(boolean runsLastRelease) {
     this.runsLastRelease = runsLastRelease;
+  }
+
+  /** Leaves only the tasks' own evidence of lost input, as a restart of all nodes does. */
+  public void dropSentPositions() {
+    dropsSentPositions = true;
+  }
+
+  public boolean dropsSentPositions() {
+    return dropsSentPositions;
   }
 
   public Infrastructure getInfrastructure() {

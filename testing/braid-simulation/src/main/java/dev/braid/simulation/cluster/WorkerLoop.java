@@ -3,6 +3,7 @@ package dev.braid.simulation.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.braid.base.runtime.BackgroundExecutor;
+import dev.braid.core.channel.SourceChecksum;
 import dev.braid.core.host.HostAssignment;
 import dev.braid.core.host.HostEnvironment;
 import dev.braid.core.host.HostListener;
@@ -230,6 +231,13 @@ public final class WorkerLoop {
     @Override
     public void handleSwitchProposal(SwitchProposal proposal) {
       worker.callAgent(agent -> agent.handleSwitchProposal(proposal));
+    }
+
+    @Override
+    public void handleSentPosition(int jobId, TaskId source, SourceChecksum position) {
+      if (!cluster.dropsSentPositions()) {
+        worker.callAgent(agent -> agent.handleSentPosition(jobId, source, position));
+      }
     }
 
     @Override
