@@ -45,7 +45,7 @@ Such a failure now waits for the head.
 ## Changed checks
 
 The schedules of the tasks' own evidence expect a sink or a cursor to find the loss, which the source now finds first. That evidence is still needed after a restart of all nodes. So `TruncationScheduleTest`, `TopicChangeTest`,
-`SharedEvidenceScheduleTest`, `RestoredKafkaScheduleTest`, `LoweredRowScheduleTest` and one case of `GapAtUpgradeTest` drop the reports, and keep every assertion. `SentPositionScheduleTest` has the losses with reports.
+`SharedEvidenceScheduleTest`, `RestoredKafkaScheduleTest`, `LoweredRowScheduleTest` and one case each of `GapAtUpgradeTest` and `ReplayScheduleTest` drop the reports, and keep every assertion. `InputTruncationIT.sinkFindsALossThatNewEventsHaveReplaced` restarts the nodes for the same reason. `SentPositionScheduleTest` has the losses with reports.
 
 ## What remains
 

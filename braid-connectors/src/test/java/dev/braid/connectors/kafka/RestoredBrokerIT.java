@@ -68,6 +68,8 @@ class RestoredBrokerIT extends SingleBrokerTestBase {
     assertThat(requestStatus(partition, keptBatch)).isEqualTo(BatchStatus.PRESENT);
     assertThat(requestStatus(partition, lostBatch)).isEqualTo(BatchStatus.REPLACED);
     assertThat(requestStatus(partition, lostBatch.withLastOffset(0)))
+        .isEqualTo(BatchStatus.REPLACED);
+    assertThat(requestStatus(partition, keptBatch.withLastOffset(1)))
         .isEqualTo(BatchStatus.INCOMPARABLE);
     for (long offset : new long[] {3, 100}) {
       assertThat(requestStatus(partition, lostBatch.withLastOffset(offset)))

@@ -17,6 +17,7 @@ import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
+import dev.braid.core.job.AcceptedGap;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobOffsets;
@@ -643,13 +644,26 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         diagnosis.kind(),
         context.getId().index(),
         fromOffset,
-        diagnosis.toOffset(),
+        mayHaveRestoredLostLog(diagnosis) ? AcceptedGap.UNKNOWN_READ_OFFSET : diagnosis.toOffset(),
         diagnosis.sentOffset(),
         leaderEpochs.findEpochBefore(lossOffset),
         diagnosis.lastRead().equals(LogPosition.NONE)
             ? lastRead.toLogPosition()
             : diagnosis.lastRead(),
         Diagnosis.HeadStatus.UNKNOWN);
+  }
+
+  /**
+   * The other batch can be from the log of an accepted truncation, whose counted part is unknown.
+   */
+  private boolean mayHaveRestoredLostLog(Diagnosis diagnosis) {
+    return BatchChecksum.isMismatch(diagnosis)
+        && gaps.listGaps().stream()
+            .filter(AcceptedGap::isTruncation)
+            .map(AcceptedGap::lastRead)
+            .anyMatch(
+                lastRead ->
+                    lastRead == null || lastRead.offset() == AcceptedGap.UNKNOWN_READ_OFFSET);
   }
 
   /** Returns the time of the next call. */

@@ -311,7 +311,9 @@ class ReplayScheduleTest {
   /** The source would report a truncation whose new records no task has, and read them again. */
   @Test
   void truncationThatOnlyTheSourcesCheckpointRevealsCausesNoDoubleCount() {
-    startJob(options -> {});
+    startJob(
+        options ->
+            options.beforeSubmission = simulation -> simulation.getCluster().dropSentPositions());
     listReceivers().forEach(task -> job.faults.restartTask(task, SECOND));
     startOutage(Outage.STUCK_RESTORE);
     replaceLastRecords();

@@ -77,6 +77,20 @@ class RestoredKafkaScheduleTest {
     RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DIVERGED);
   }
 
+  @Test
+  void resultPositionsRevealACopyWithAnEarlierLeaderEpoch() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    job.getInputLog().electLeader();
+    restartAllTasksWithoutCheckpoints();
+
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.getInputLog().restoreCopy(COPIED_EVENT_COUNT, /* copiedEpoch= */ 1);
+    job.produceKeyEvents(2 * LOST_EVENT_COUNT);
+
+    job.assertKeyStaysUnavailable(15 * SECOND);
+    RepairOutcomes.assertRefused(job, job.sink, Diagnosis.Kind.DIVERGED);
+  }
+
   /**
    * No task waits for the sinks after a restart without an election, so a row precedes the stop.
    */

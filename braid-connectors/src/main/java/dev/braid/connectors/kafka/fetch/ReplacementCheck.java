@@ -175,7 +175,7 @@ final class ReplacementCheck {
   }
 
   static BatchStatus classifyBatch(RecordBatch batch, BatchChecksum checksum) {
-    if (!isComplete(batch, checksum) || batch.partitionLeaderEpoch() != checksum.leaderEpoch()) {
+    if (!isComplete(batch, checksum) || batch.partitionLeaderEpoch() > checksum.leaderEpoch()) {
       return BatchStatus.INCOMPARABLE;
     }
     return readChecksum(batch).equals(checksum) ? BatchStatus.PRESENT : BatchStatus.REPLACED;

@@ -26,6 +26,15 @@ class ReplacementCheckTest {
         .isEqualTo(BatchStatus.REPLACED);
   }
 
+  /** No lookup of an epoch's end reveals it, because the restored leader may lack that epoch. */
+  @Test
+  void batchOfAnEarlierLeaderEpochIsAReplacement() {
+    RecordBatch batch = createTombstoneBatch(1, RecordBatch.NO_TIMESTAMP);
+
+    assertThat(ReplacementCheck.classifyBatch(batch, new BatchChecksum(0, 2, 0)))
+        .isEqualTo(BatchStatus.REPLACED);
+  }
+
   private static RecordBatch createTombstoneBatch(long timestampMillis, long deleteHorizonMillis) {
     try (MemoryRecordsBuilder builder =
         new MemoryRecordsBuilder(

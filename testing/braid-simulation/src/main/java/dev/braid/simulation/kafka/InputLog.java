@@ -122,6 +122,12 @@ public final class InputLog {
     unreadableOffsets.clear(offset, Integer.MAX_VALUE);
   }
 
+  /** Like {@link #restoreCopy(int)}, for a controller that has reached only {@code copiedEpoch}. */
+  public void restoreCopy(int offset, int copiedEpoch) {
+    restoreCopy(offset);
+    leaderEpoch = copiedEpoch;
+  }
+
   /** Returns an action that elects a replica whose log has stayed as this one is now. */
   public Runnable detachReplica() {
     List<byte @Nullable []> replicaValues = new ArrayList<>(values);
@@ -187,7 +193,7 @@ public final class InputLog {
       return leaderEpoch > checksum.leaderEpoch() ? BatchStatus.INCOMPARABLE : BatchStatus.MISSING;
     }
     if (unreadableOffsets.get((int) offset)
-        || leaderEpochs.get((int) offset) != checksum.leaderEpoch()) {
+        || leaderEpochs.get((int) offset) > checksum.leaderEpoch()) {
       return BatchStatus.INCOMPARABLE;
     }
     return getChecksum(offset).equals(checksum) ? BatchStatus.PRESENT : BatchStatus.REPLACED;

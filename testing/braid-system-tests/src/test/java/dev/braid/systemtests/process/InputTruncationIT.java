@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Kafka loses published input while its tasks are down, so only the result topic shows it. */
+/** Kafka loses published input while its tasks are down. */
 class InputTruncationIT extends CountingJobFixture {
   @RegisterExtension
   static final TestCluster CLUSTER =
@@ -54,7 +54,13 @@ class InputTruncationIT extends CountingJobFixture {
     long keptBytes = Files.size(findLog(job));
     publishEvents(3, 8);
 
-    restartBrokerWhileTasksAreDown(keptBytes, 4);
+    // The worker and the coordinator would each remember the source's position.
+    CLUSTER.openNodes().killNode("worker-0");
+    CLUSTER.openNodes().killNode("coordinator-0");
+    truncateLog(job, keptBytes);
+    sendKeys(Collections.nCopies(4, "a"));
+    CLUSTER.runClusterCommand("start-node", "coordinator-0").expectSuccess();
+    CLUSTER.runClusterCommand("start-node", "worker-0").expectSuccess();
 
     Polling.waitUntilAsserted(
         () ->
@@ -62,6 +68,22 @@ class InputTruncationIT extends CountingJobFixture {
                 .containsAnyOf(
                     "up to offset 8, but Kafka has lost those records from offset 5 on",
                     "to offset 5 or lower, after it was read up to offset 8"));
+    assertThat(topics.readLastValues(resultTopic).get("a")).contains("\"n\":8,");
+  }
+
+  @Test
+  void sourceFindsALossByItsSentPosition() throws Exception {
+    submitJob(1);
+    publishEvents(5, 5);
+    long keptBytes = Files.size(findLog(job));
+    publishEvents(3, 8);
+
+    restartBrokerWhileTasksAreDown(keptBytes, 4);
+
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(client.getJob(job).path("failures").toString())
+                .contains("source-0", "truncated"));
     assertThat(topics.readLastValues(resultTopic).get("a")).contains("\"n\":8,");
   }
 
