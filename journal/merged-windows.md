@@ -41,3 +41,29 @@ four times was 12%. The second version addresses both, and they were not measure
 
 A second run of that version, at a load average of about 60, had a p50 of 33, 25 and 34 ms, a p99 of 115, 112 and 78 ms, and 2.3 cores in each period.
 So a window costs about 0.55 µs, which is three times my estimate. That version was not profiled.
+
+## One owner for all windows of a key
+
+The chosen design [broke P5](bugs/merged-row-is-no-prefix.md), because its owners answer with different cursors.
+
+| Option | Outcome |
+| --- | --- |
+| Read twice, and accept equal versions once every owner's `complete_through` has passed the first read | Not built. It is exact, but takes seconds, and never ends for a key that keeps getting events in two windows. |
+| Let the owners agree on a cut | Not built. A combined delta cannot be divided, so every source would have to end a batch for each read. |
+| Give the keys a header, as a distributed view does | Not built. It adds bytes to each row, and a key that is only a window has no prefix. |
+| Pass the view to the router, and hash the key without its window | Chosen for new tumbling views. Stored keys and result records do not change. |
+
+The owner now merges the whole range in one call, also for user-defined aggregates, whose failure it returns as a result. That replaces the rule above, by which only the worker that asks merged those.
+Routing needs the view's plan, and the simulation found that a loop could be asked for a view that its placement lacked. Such a read now waits.
+
+I had feared that a hot seller would overload its one owner. The test was a backlog of 4 million events, half of them for one seller, on 8 owners and two workers with one event loop each. With windows of 2 ms,
+a window lasts about one block, which is too short for a split to help. All processes shared four cores of a busy machine, the versions alternated, and the hot seller's merged count was the same in every run.
+
+| Windows | Routing | Seconds to catch up | Workers' CPU seconds | Median merged read of the hot seller, in ms |
+| --- | --- | --- | --- | --- |
+| 50 ms, 120 in a read | Whole key | 3.5, 4.0, 4.6 | 5.7, 4.7, 5.2 | 3.3, 2.9, 2.9 |
+| | Without the window | 3.3, 4.6, 4.5 | 5.5, 5.6, 5.7 | 2.0, 2.7, 1.1 |
+| 2 ms, 3,000 in a read | Whole key | 3.4, 4.5, 4.7 | 5.6, 5.6, 5.2 | 3.5, 3.8, 3.8 |
+| | Without the window | 3.5, 4.7, 4.3 | 5.8, 5.3, 5.5 | 3.3, 4.0, 1.9 |
+
+The ingest differs by no more than the runs do. A source combines a key's events for each window, and the current window always had one owner. Larger clusters were not measured.
