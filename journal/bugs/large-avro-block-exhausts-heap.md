@@ -12,3 +12,4 @@ If a value fails the limits, `AvroCursor.skipExcessiveValue` finds its end witho
 **Test.** `AvroRecordReaderTest` and `RunCommandTest.avroRecordWithExcessiveNestingIsRejected`.
 
 **Cost.** A block above 2 MiB keeps the other threads from reading the file. A record above 32 MiB is an error, where it used to be rejected. Snappy is now decompressed in Java, because the native library cannot stream this format.
+A first window of 64 KiB refused a valid copy from further back, as an independent test showed. It is now the block, up to 8 MiB.

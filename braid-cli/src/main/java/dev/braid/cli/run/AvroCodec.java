@@ -22,8 +22,8 @@ enum AvroCodec {
   ZSTANDARD,
   BZIP2;
 
-  /** Snappy's compressors refer back by at most this many bytes. */
-  private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
+  /** A copy may refer back to the block's start, but the decompressor holds three windows. */
+  private static final int MAX_SNAPPY_WINDOW_BYTES = 8 << 20;
 
   static AvroCodec parseName(String name) throws IOException {
     return Arrays.stream(values())
@@ -49,9 +49,9 @@ enum AvroCodec {
 
   /** The CRC-32 of the result follows the {@code length} compressed bytes. */
   private static InputStream openSnappyStream(InputStream block, long length) throws IOException {
-    InputStream compressed = new BlockInputStream(block, length, byteCount -> {});
-    InputStream values =
-        new SnappyCompressorInputStream(new BufferedInputStream(compressed), SNAPPY_WINDOW_BYTES);
+    InputStream compressed =
+        new BufferedInputStream(new BlockInputStream(block, length, byteCount -> {}));
+    InputStream values = new SnappyCompressorInputStream(compressed, peekWindowBytes(compressed));
     return new CheckedInputStream(values, new CRC32()) {
       @Override
       public int read(byte[] target, int offset, int maxCount) throws IOException {
@@ -62,5 +62,17 @@ enum AvroCodec {
         return count;
       }
     };
+  }
+
+  /** Snappy data starts with the length of its result, as a varint of up to five bytes. */
+  private static int peekWindowBytes(InputStream compressed) throws IOException {
+    compressed.mark(Long.BYTES);
+    long length = 0;
+    for (int shift = 0, next = 0x80; next >= 0x80 && shift < Integer.SIZE; shift += 7) {
+      next = compressed.read();
+      length |= (next & 0x7FL) << shift;
+    }
+    compressed.reset();
+    return (int) Math.max(1, Math.min(length, MAX_SNAPPY_WINDOW_BYTES));
   }
 }

@@ -10,8 +10,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.zip.CRC32;
 import org.apache.avro.Schema;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileConstants;
@@ -59,6 +61,27 @@ class AvroRecordReaderTest {
               }
             })
         .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void snappyCopyMayReferToTheStartOfItsBlock() throws IOException {
+    byte[] expected = new byte[300_004];
+    new Random(1).nextBytes(expected);
+    System.arraycopy(expected, 0, expected, 300_000, 4);
+    CRC32 checksum = new CRC32();
+    checksum.update(expected);
+    // The length, a literal with a length of four bytes, and a copy with an offset of four bytes.
+    ByteBuffer block = ByteBuffer.allocate(300_017).order(ByteOrder.LITTLE_ENDIAN);
+    block.put(new byte[] {(byte) 0xE4, (byte) 0xA7, 0x12});
+    block.put((byte) (63 << 2)).putInt(299_999).put(expected, 0, 300_000);
+    block.put((byte) (3 << 2 | 3)).putInt(300_000);
+    block.order(ByteOrder.BIG_ENDIAN).putInt((int) checksum.getValue());
+
+    assertThat(
+            AvroCodec.SNAPPY
+                .openStream(new ByteArrayInputStream(block.array()), block.limit())
+                .readAllBytes())
+        .isEqualTo(expected);
   }
 
   private static AvroRecordReader openReader(String codec, byte[] block) throws IOException {

@@ -18,6 +18,10 @@ public final class WriterSchemas {
     return new WriterSchemas(copy);
   }
 
+  public int size() {
+    return schemasById.size();
+  }
+
   public boolean hasSchema(int id) {
     return schemasById.containsKey(id);
   }

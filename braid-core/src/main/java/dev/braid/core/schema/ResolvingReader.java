@@ -9,6 +9,8 @@ import dev.braid.core.connector.InputStall;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.connector.RecordReader;
 import dev.braid.core.record.RegistryPrefix;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,8 @@ final class ResolvingReader implements RecordReader {
   /** The rest of the last batch, which starts with a record that has a schema id. */
   private @Nullable RecordBatch pending;
 
+  private boolean isClosed;
+
   ResolvingReader(
       RecordReader reader,
       SchemaResolver resolver,
@@ -37,16 +41,22 @@ final class ResolvingReader implements RecordReader {
     this.idChecks = idChecks;
     this.reader = reader;
     this.resolver = resolver;
-    this.onResolved = () -> notifyIfPending(onAvailable);
+    this.onResolved = () -> notifyIfOpen(onAvailable);
   }
 
   @Override
   public @Nullable RecordBatch pollBatch() {
+    if (idChecks != null) {
+      idChecks.checkPassedRecords(onResolved);
+    }
     RecordBatch batch = pending != null ? pending : reader.pollBatch();
     if (batch == null) {
       return null;
     }
     ReadableRange range = findReadableRange(batch);
+    if (idChecks != null) {
+      recordLastValues(idChecks, batch, range);
+    }
     if (range.recordCount() == batch.recordCount()) {
       pending = null;
       return batch.withSchemas(range.schemas());
@@ -91,13 +101,14 @@ final class ResolvingReader implements RecordReader {
 
   @Override
   public void close() {
+    isClosed = true;
     pending = null;
     resolver.cancelRequests(onResolved);
     reader.close();
   }
 
-  private void notifyIfPending(Runnable onAvailable) {
-    if (pending != null) {
+  private void notifyIfOpen(Runnable onAvailable) {
+    if (!isClosed) {
       onAvailable.run();
     }
   }
@@ -129,6 +140,27 @@ final class ResolvingReader implements RecordReader {
     return new ReadableRange(batch.recordCount(), schemas);
   }
 
+  private void recordLastValues(SchemaIdChecks checks, RecordBatch batch, ReadableRange range) {
+    IntSet recordedIds = new IntOpenHashSet();
+    for (int index = range.recordCount() - 1;
+        index >= 0 && recordedIds.size() < range.schemas().size();
+        index--) {
+      byte[] bytes = batch.valueArrays()[index];
+      int start = batch.valueStarts()[index];
+      int length = batch.valueLengths()[index];
+      if (RegistryPrefix.hasSchemaId(bytes, start, length)
+          && recordedIds.add(readSchemaId(batch, index))) {
+        checks.recordValue(
+            readSchemaId(batch, index),
+            onResolved,
+            batch.offsets()[index],
+            bytes,
+            start + RegistryPrefix.LENGTH,
+            start + length);
+      }
+    }
+  }
+
   private @Nullable WriterSchema pollSchema(int id) {
     WriterSchema schema = resolver.findSchema(id);
     if (schema == null) {
@@ -147,14 +179,13 @@ final class ResolvingReader implements RecordReader {
    */
   private boolean checkSchemaId(SchemaIdChecks checks, RecordBatch batch, int index) {
     int id = readSchemaId(batch, index);
-    WriterSchema conflict = checks.findConflict(id);
+    WriterSchema.Parsed conflict = checks.findConflict(id);
     int start = batch.valueStarts()[index];
     if (conflict == null
-        || (conflict instanceof WriterSchema.Parsed parsed
-            && !parsed.isValidValue(
-                batch.valueArrays()[index],
-                start + RegistryPrefix.LENGTH,
-                start + batch.valueLengths()[index]))) {
+        || !conflict.isValidValue(
+            batch.valueArrays()[index],
+            start + RegistryPrefix.LENGTH,
+            start + batch.valueLengths()[index])) {
       return true;
     }
     long offset = batch.offsets()[index];

@@ -20,6 +20,9 @@ public final class SchemaCache {
   private static final int AREA_DIVISOR = 3;
   private static final int BATCH_DIVISOR = 4;
 
+  /** An evicted schema makes its records wait for the store, so a few always have room. */
+  private static final long MIN_LIMIT_BYTES = 1 << 20;
+
   private record Key(String uniqueName, int id) {}
 
   private record Entry(WriterSchema schema, AtomicLong lastUse) {}
@@ -31,7 +34,7 @@ public final class SchemaCache {
   private final long limitBytes;
 
   public SchemaCache(MemoryBudget memory) {
-    this(memory.getLimitBytes(MemoryArea.DECODING) / AREA_DIVISOR);
+    this(Math.max(MIN_LIMIT_BYTES, memory.getLimitBytes(MemoryArea.DECODING) / AREA_DIVISOR));
   }
 
   SchemaCache(long limitBytes) {

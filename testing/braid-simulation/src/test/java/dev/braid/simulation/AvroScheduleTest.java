@@ -133,7 +133,7 @@ class AvroScheduleTest {
     job.produceKeyEvents(BLOCK_SIZE);
 
     ExpectedFailure.expectFailure(
-        "A reused schema id is noticed up to 7 s late",
+        "A reused schema id is noticed only at its next check",
         "but its source rejected 8",
         () ->
             job.simulation.runUntil(
