@@ -14,17 +14,18 @@
 **Fix.**
 
 - The black-box module runs after the other modules with real clusters, and its nodes size their threads for two cores, as those of a local cluster do.
-- `Polling.waitUntilCount` counts its two minutes from the last progress.
+- `LongKeysIT` counts its two minutes from the last progress, so it has no overall deadline any more.
 - `.ci/run` ends with each failed test and crashed JVM, lets independent modules finish, and builds the distribution of `ScaleRunIT` before the tests.
 
 These races did not show, but are plain from the code, and were removed too:
 
 - Tests of exact restarts shared their clusters with the rebalancing that follows a restarted worker after 60 s. They run without it, and `PlannedMoveIT` covers it.
 - Several tests asserted a field of one status, which omits a worker that takes over 500 ms. They wait for it.
-- Holds of 5 to 32 s had to outlast a browser or two waits, and a rescale had to outlast a poll. The tests now end those holds themselves.
-- A wait of two minutes ended after 15 s if the client had got only 503.
+- A rescale had to outlast a poll. A held parent now keeps it from ending before the kill.
 - Clusters with their own `java.io.tmpdir` bypassed the shared cursor of ports.
 
-**Not changed.** `CrashingTaskIT`, `FairSharesIT`, the schedule of `ScaleRunIT` and the final stop of each class passed under that load.
+**Not changed.** `CrashingTaskIT`, `FairSharesIT`, the schedule of `ScaleRunIT` and the final stop of each class passed under that load. So did the tests whose holds of 5 to 32 s must outlast a browser or two waits.
+Longer holds, a wait that tolerates 503 and a timeout by progress in `StoreOutageIT` were tried and undone, because a second reader found them less strict, and their races were not confirmed.
+That reader also notes that six classes no longer run with the default rebalancing, and that idle cores avoid the failure of `NetworkCutIT` without changing the product: a slow worker among saturated ones keeps its tasks, which is a known issue.
 
 **Cost.** Each of the two runs of the tests takes about a minute longer.

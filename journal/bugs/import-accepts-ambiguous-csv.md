@@ -14,6 +14,6 @@
 
 **Not fixed.** A file that is cut at a line's end cannot be told from a complete one. A view without a file still starts empty: views that cannot be imported need that, and the command prints each view's row count.
 
-**Cost.** A complete CSV file without a final line break is refused, with that advice. One case of `savedFormsGiveTheSameRows` gained the line break.
+**Cost.** A complete CSV file without a final line break is refused, with that advice, unless it ends with a closing quote. A cut in an ignored last column would still hide the later rows, so that is refused too. One case of `savedFormsGiveTheSameRows` gained the line break.
 
 **Test.** `ViewImportTest.ambiguousCsvIsRefused` and `rowsThatOnlyResembleAMistakeAreImported`.

@@ -211,7 +211,8 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     boolean waitsForCommit =
         state == SinkState.COMMITTING
             && (isInOpenTransaction(edge)
-                || readyFrames.stream().anyMatch(ready -> ready.edge() == edge)
+                || lookups.listUnencodedFrames(readyFrames).stream()
+                    .anyMatch(ready -> ready.edge() == edge)
                 || committedFrames.stream()
                     .anyMatch(committed -> committed.frame().edge() == edge));
     long count = writer.countTransactions();

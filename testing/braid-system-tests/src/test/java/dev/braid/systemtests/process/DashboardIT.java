@@ -62,12 +62,9 @@ class DashboardIT {
           "#keys tr:has(.task.partial):has(.activity .healthy)", load.getCelebrity() + " ");
       assertThat(BROWSER.hasHorizontalOverflow("#keys")).isFalse();
 
-      job.openClient().restartTask(NAME, "aggregate-sellers-1", Polling.TIMEOUT.multipliedBy(5));
-      try {
-        BROWSER.waitForText("#map-cards .task.critical", "^1$");
-      } finally {
-        job.openClient().restartTask(NAME, "aggregate-sellers-1", Duration.ZERO);
-      }
+      job.openClient().restartTask(NAME, "aggregate-sellers-1", Duration.ofSeconds(5));
+
+      BROWSER.waitForText("#map-cards .task.critical", "^1$");
       BROWSER.waitForText("#recoveries tr", "task restart .* aggregate-sellers-1 [0-9.]+ m?s$");
       assertThat(BROWSER.listTexts("#recoveries tr:first-child .phases > *")).hasSize(4);
       assertThat(BROWSER.listTexts("#trends .band")).isNotEmpty();
@@ -81,16 +78,12 @@ class DashboardIT {
       BROWSER.openPage(getUrl("worker-0"));
       BROWSER.waitForText("#keys tr", load.getCelebrity() + " [1-9][0-9,]* ");
 
-      List<String> sources = List.of("source-0", "source-1");
-      sources.forEach(
-          task -> job.openClient().restartTask(NAME, task, Polling.TIMEOUT.multipliedBy(5)));
-      try {
-        BROWSER.waitForText(
-            "#keys tr:has(.pill.critical)",
-            load.getCelebrity() + " 0 [0-9,]+ (2[5-9]|[3-5][0-9])[0-9.]* s ");
-      } finally {
-        sources.forEach(task -> job.openClient().restartTask(NAME, task, Duration.ZERO));
-      }
+      job.openClient().restartTask(NAME, "source-0", Duration.ofSeconds(32));
+      job.openClient().restartTask(NAME, "source-1", Duration.ofSeconds(32));
+
+      BROWSER.waitForText(
+          "#keys tr:has(.pill.critical)",
+          load.getCelebrity() + " 0 [0-9,]+ (2[5-9]|3[0-9])[0-9.]* s ");
     }
     job.readRunningTasks();
   }

@@ -116,19 +116,15 @@ class MainJobIT {
               .filter(key -> !client.getPath(NAME, "sellers", key).owner().equals(owner))
               .toList();
 
-      client.restartTask(NAME, owner, Polling.TIMEOUT.multipliedBy(5));
-      try {
-        // The first new version may be from before the restart.
-        monitor.waitForNewVersions(otherKeys);
-        monitor.waitForNewVersions(otherKeys);
-        assertThat(
-                client.getRows(
-                    NAME, "sellers", List.of(load.getCelebrity()), Duration.ofMillis(100)))
-            .singleElement()
-            .matches(result -> result.status().equals("unavailable"));
-      } finally {
-        client.restartTask(NAME, owner, Duration.ZERO);
-      }
+      client.restartTask(NAME, owner, Duration.ofSeconds(10));
+
+      // The first new version may be from before the restart.
+      monitor.waitForNewVersions(otherKeys);
+      monitor.waitForNewVersions(otherKeys);
+      assertThat(
+              client.getRows(NAME, "sellers", List.of(load.getCelebrity()), Duration.ofMillis(100)))
+          .singleElement()
+          .matches(result -> result.status().equals("unavailable"));
       JOB.assertOnlyTasksRestart(Set.of(owner), before);
     }
     JOB.assertExactTotals();

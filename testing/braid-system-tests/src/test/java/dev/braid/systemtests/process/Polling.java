@@ -3,8 +3,6 @@ package dev.braid.systemtests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.Deadline;
-import dev.braid.cli.client.ApiException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
@@ -25,11 +23,6 @@ final class Polling {
         if (!deadline.waitForRetry()) {
           throw failure;
         }
-      } catch (ApiException failure) {
-        // A client gives up after 15 s, which must not shorten this wait.
-        if (!isUnavailable(failure) || !deadline.waitForRetry()) {
-          throw failure;
-        }
       }
     }
   }
@@ -48,10 +41,5 @@ final class Polling {
           });
     }
     assertThat(count.get()).as(description).isEqualTo(expectedCount);
-  }
-
-  private static boolean isUnavailable(ApiException failure) {
-    return failure.getStatusCode() == ApiException.UNREACHABLE
-        || failure.getStatusCode() == HttpURLConnection.HTTP_UNAVAILABLE;
   }
 }

@@ -54,10 +54,8 @@ class StoreOutageIT {
   private static void clickEveryKey(Topics topics, int expectedClickCount) throws Exception {
     topics.sendCompressedValues("events", 2, KEY_COUNT, StoreOutageIT::formatEvent);
     for (String topic : List.of("seller-counters", "item-counters")) {
-      Polling.waitUntilCount(
-          "current keys in " + topic,
-          KEY_COUNT,
-          () -> countKeys(topics, topic, expectedClickCount));
+      Polling.waitUntilAsserted(
+          () -> assertThat(countKeys(topics, topic, expectedClickCount)).isEqualTo(KEY_COUNT));
     }
   }
 

@@ -48,19 +48,15 @@ class StuckCounterIT {
   void heldOwnerIsShownAsDownWithARecovery() {
     var client = CLUSTER.openNodes().openClient();
     String owner = client.getPath(NAME, "shops", "s-1").owner();
-    client.restartTask(NAME, owner, Polling.TIMEOUT.multipliedBy(5));
-    try {
-      BROWSER.waitForText("#summary", "^recovering ");
+    client.restartTask(NAME, owner, Duration.ofSeconds(15));
+    BROWSER.waitForText("#summary", "^recovering ");
 
-      BROWSER.enterText("#lookup-key", "s-1");
+    BROWSER.enterText("#lookup-key", "s-1");
 
-      BROWSER.waitForText(
-          "#keys tr:has(.task.critical)",
-          "× – – unavailable " + owner + " worker-., down \\(held\\)");
-      BROWSER.waitForText("#recoveries tr", "task restart .* " + owner + " .* so far");
-    } finally {
-      client.restartTask(NAME, owner, Duration.ZERO);
-    }
+    BROWSER.waitForText(
+        "#keys tr:has(.task.critical)",
+        "× – – unavailable " + owner + " worker-., down \\(held\\)");
+    BROWSER.waitForText("#recoveries tr", "task restart .* " + owner + " .* so far");
   }
 
   @Test
@@ -68,13 +64,9 @@ class StuckCounterIT {
     BROWSER.enterText("#lookup-key", "s-1");
     BROWSER.waitForText("#keys tr:not(:has(.pill))", "total 10 ");
 
-    var client = CLUSTER.openNodes().openClient();
-    client.restartTask(NAME, "source-0", Polling.TIMEOUT.multipliedBy(5));
-    try {
-      BROWSER.waitForText("#keys .pill.critical", "^[0-9.]+ s$");
-    } finally {
-      client.restartTask(NAME, "source-0", Duration.ZERO);
-    }
+    CLUSTER.openNodes().openClient().restartTask(NAME, "source-0", Duration.ofSeconds(12));
+
+    BROWSER.waitForText("#keys .pill.critical", "^[0-9.]+ s$");
   }
 
   @Test
