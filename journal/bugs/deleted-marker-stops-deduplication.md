@@ -13,6 +13,9 @@
 **Fix.** A rise of the scan offsets causes two checkpoints. A stopping owner reports its rows as delivered only once a backup has its last scan offsets, and a stopping sink reports each commit to all its owners.
 The advice for such a job names a new result topic.
 
+A second independent test found a fourth way. In a topic of 32 partitions, closing the writer committed a transaction that it had opened early, after the final backups. Such a job now opens none early, which adds two replication rounds to its writes.
+`LargeTopicWriterIT.writerOfADeduplicatedTopicAppendsNothingAfterItsLastCommit` shows it.
+
 **Not built.** A scan could skip deleted offsets that cannot hold a record of its owner. No stored fact proves that: timestamps belong to the producers, and a flag that is saved before the first row after an idle period would make that row wait for the store.
 So the job still stops if the owner is down from a marker until that marker's deletion. `ownerRecoversAfterAMarkerIsWrittenAndDeletedWhileItIsDown` is the expected failure.
 

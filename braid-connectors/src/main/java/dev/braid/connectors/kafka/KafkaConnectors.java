@@ -210,7 +210,9 @@ public final class KafkaConnectors implements AutoCloseable {
                 + Objects.requireNonNullElse(topic.transactionalIdSuffix(), ""),
             topic,
             sinkTask.index(),
-            new WriterClaim(client, job, sinkTask, claim));
+            new WriterClaim(client, job, sinkTask, claim),
+            // An unused one ends with a marker beyond the scan offsets of a stop (R17).
+            /* mayOpenTransactionsEarly= */ !job.plan().deduplicates());
     writer.warmUp();
     return writer;
   }

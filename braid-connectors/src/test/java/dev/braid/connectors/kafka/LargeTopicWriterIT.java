@@ -12,13 +12,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.runtime.Callback;
+import dev.braid.core.accumulator.RecordCopy;
 import dev.braid.core.connector.ResultBatch;
 import dev.braid.core.connector.ResultWriter;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.JobPlan;
+import dev.braid.core.plan.RowLayout;
 import dev.braid.core.plan.SinkPlan;
+import dev.braid.core.plan.ViewPlan;
 import dev.braid.localkafka.KafkaBroker;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -64,6 +68,33 @@ class LargeTopicWriterIT extends ProxiedBrokerTestBase {
     writer.close();
 
     KafkaFixture.waitUntil(() -> getTransactionState(job) == TransactionState.COMPLETE_COMMIT);
+  }
+
+  /** The marker of an unused transaction would lie beyond the scan offsets of a stop (R17). */
+  @Test
+  void writerOfADeduplicatedTopicAppendsNothingAfterItsLastCommit() throws Exception {
+    JobTopology base = createJob();
+    RowLayout layout = new RowLayout(1, 0, 1, 0, List.of(new RecordCopy(1000)));
+    ViewPlan view =
+        new ViewPlan(
+            "ids",
+            layout,
+            Expression.TRUE,
+            List.of(),
+            List.of(),
+            List.of(),
+            /* window= */ null,
+            /* languageVersion= */ 0);
+    JobPlan plan = new JobPlan(base.plan().source(), List.of(view), base.plan().sinks());
+    JobTopology job = KafkaFixture.createJob(plan, base.input(), base.results());
+    ResultWriter writer = openCommittingWriter(job);
+    long[] endOffsets = commitValues(writer, 0, List.of("last"));
+
+    // An early transaction would be opened and, after 2 s, committed during this time.
+    Thread.sleep(3000);
+
+    assertThat(isOpen(job)).isFalse();
+    assertThat(getEndOffset(topic)).isEqualTo(endOffsets[0]);
   }
 
   /** Its job may be deleted, and another one may have taken the unused topic. */

@@ -74,6 +74,7 @@ public final class KafkaResultWriter implements ResultWriter {
   private final WriterClaim claim;
   private final TransactionOpener opener;
   private final ForeignProducerFence foreignFence;
+  private final boolean mayOpenTransactionsEarly;
   private final int topicPartitionCount;
   private final int[] partitions;
   private final long[] endOffsets;
@@ -99,7 +100,9 @@ public final class KafkaResultWriter implements ResultWriter {
       String transactionalId,
       ResultTopic topic,
       int taskIndex,
-      WriterClaim claim) {
+      WriterClaim claim,
+      boolean mayOpenTransactionsEarly) {
+    this.mayOpenTransactionsEarly = mayOpenTransactionsEarly;
     this.client = client;
     this.executors = executors;
     this.scanBudgets = scanBudgets;
@@ -423,7 +426,7 @@ public final class KafkaResultWriter implements ResultWriter {
           health.recordTransaction(System.nanoTime());
           recordEndOffsets(commit.endOffsets());
           // A throttled upload must begin its transaction, whose timeout would otherwise run.
-          if (isLargeTopic() && !limit.isActive() && !isClosed) {
+          if (mayOpenTransactionsEarly && isLargeTopic() && !limit.isActive() && !isClosed) {
             opener.maybeOpenTransaction(createProtocol(), commit);
           }
           writeRemainingRecords(records, commit.nextProducer(), result);
