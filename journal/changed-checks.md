@@ -507,3 +507,14 @@ A second reader (a model) checked these.
 - `ClientThreadTest` lost the test of a method that only appends used.
 - `combined-features` first demanded a sink lag below 500 ms after the load, and failed twice. It now demands that the lag is shorter than the time since the last event, which shows that all events are delivered.
   That is weaker, but the first limit was in no promise. The script checks P3 separately.
+
+## Checks that changed with the fixes of release 0.6.0
+
+Each group had a second reader who did not write it, unless it says otherwise.
+
+| Change | Verdict |
+| --- | --- |
+| `LongKeysIT` counts its timeout from the last progress. Six classes run without rebalancing, and the black-box tests get idle cores. | Less strict, and [kept](bugs/ci-fails-without-naming-a-test.md). No assertion changed. |
+| Tests that appended `SUM(n) / COUNT(*)` to an imported view, or imported CSV without a final line break, expect the refusal. | As strict |
+| `SimulatedRegistry` gives a stored id a schema that fits no record, and `AvroIT` expects a refusal for a changed id. | Less strict: neither replays records that fit both schemas, which is a known issue. |
+| `DeduplicationChecker` tolerates no single wrong clock. | Stricter |

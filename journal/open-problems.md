@@ -110,7 +110,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Imports, copies and rankings are in neither the random seeds nor the black-box check.
 - A job with `DISTINCT ON` cannot be rescaled, take over its topic or continue after the topic has lost records. It costs about 30 us of CPU for each record, most of it in the store. The ids of a backlog stay in the store until later input compacts their runs.
 - An array's element is [read three times](arrays.md), and costs about 1.4 times as much as a flat record.
-- The sample check of `braid submit` does not warn about a field of an array's elements that matches nothing.
 - The simulation and the black-box check have no job with `UNNEST`. Only `ArraysIT` kills a worker under one.
 - A window with a retention cannot use a [local time](time-zones.md) or the time of an array's element.
 - Two [percentiles](percentiles.md) of one column store two equal blobs.
@@ -274,7 +273,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Copies and rebuilt clusters
 
-- An import refuses a quoted empty cell in a number column, and imports a spreadsheet's "Total" row as a key. An error in a `COUNT(*)` column names `version` if the file has no such column.
 - A start cannot distinguish the base of an owner that imported no row from the empty base that replaces unreadable state. If the owner has no later readable checkpoint, the start needs `--accept-loss` although nothing is lost.
 - A job cannot adopt a [rebuilt Kafka cluster](bugs/rebuilt-kafka-cluster.md) while one of its bootstrap addresses is silent.
 
@@ -302,3 +300,16 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
+
+## Misleading messages
+
+An independent test found these, and none is fixed.
+
+- `bin/braid-train-cache` ends a successful run with its private cluster's message about missing checkpoints. So does `braid cluster down` for a cluster that never had a job.
+- A restarting worker uses the cluster id 0 until it has a state, and its peers log that like two clusters on one store.
+- `braid status` says neither that a job waits for an upload, nor that a task is held. A rescale's restarts appear as failures.
+- `braid get` appends its hint about `--json-keys` to every 400. A comma between topics gets a message that does not name `;`.
+- An unused `--set` is accepted, and so is the cluster's own store as the target of `braid backup --to`.
+- The HTTP port in `--coordinators`, or the node port in `--url`, gives an error that does not mention the port.
+- `braid load` prints the producer's warnings for 30 s before it names a missing topic, and `braid drain --timeout` blames a job that is not running while all are.
+- Ctrl-C in the first seconds of `braid demo` leaves its directory.
