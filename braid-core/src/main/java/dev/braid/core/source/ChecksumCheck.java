@@ -61,6 +61,7 @@ final class ChecksumCheck {
 
   private final Map<TaskId, WithheldStatus> withheldStatuses = new LinkedHashMap<>();
   private BatchChecksum lastPresentBatch = BatchChecksum.NONE;
+  private @Nullable SourceChecksum repeatedChecksum;
   private long readOffset = Long.MAX_VALUE;
   private boolean isRequesting;
   private long retryNanos = Long.MIN_VALUE;
@@ -95,6 +96,19 @@ final class ChecksumCheck {
   /** Looks up {@code batch} although no status has named it. */
   void addBatch(BatchChecksum batch) {
     addChecksum(SourceChecksum.ofBatch(SourceChecksum.REPLAY_EPOCH, batch));
+  }
+
+  /** Looks up {@code batch}, even if the last call has done so. */
+  void repeatLookup(BatchChecksum batch) {
+    if (repeatedChecksum != null) {
+      comparedChecksums.remove(repeatedChecksum);
+    }
+    repeatedChecksum = SourceChecksum.ofBatch(SourceChecksum.REPLAY_EPOCH, batch);
+    addChecksum(repeatedChecksum);
+  }
+
+  boolean awaitsRepeatedLookup() {
+    return !isChecked(repeatedChecksum);
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.braid.core.job.PartitionGaps;
 import dev.braid.core.task.TaskContext;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMonitor.class);
   private static final int MAX_PENDING_MARKS = 256;
+
+  /** No broker restarts within this time. */
+  private static final long MIN_RESTORE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A stable offset is recent for this many progress intervals after its request. */
   private static final int RECENT_INTERVAL_COUNT = 3;
@@ -67,6 +71,7 @@ final class PartitionMonitor {
   private int checkedEpoch = RecordBatch.UNKNOWN_LEADER_EPOCH;
 
   private boolean isRequesting;
+  private boolean mayFollowRestore;
   private @Nullable Exception lastFailure;
   private long unansweredSinceNanos;
   private long nextRequestNanos;
@@ -148,6 +153,16 @@ final class PartitionMonitor {
   boolean hasReachedAnyRecentEnd(long position, long nowNanos) {
     return hasReachedRecentEnd(position, nowNanos)
         || (reachedMark.wallMillis() > 0 && isRecent(reachedMark.nanos(), nowNanos));
+  }
+
+  /** Returns whether Kafka may have been restored between the last two responses. */
+  boolean mayFollowRestore() {
+    return mayFollowRestore;
+  }
+
+  /** Returns the last result of {@link #findReachedMark}. */
+  TimeMark getReachedMark() {
+    return reachedMark;
   }
 
   /** Returns the newest mark that {@code offset} has reached. Arguments must not decrease. */
@@ -303,6 +318,8 @@ final class PartitionMonitor {
     checkedEpoch = check.leaderEpoch();
     // After a truncation above the source's position, these would hold back all later marks.
     pendingMarks.removeIf(earlier -> earlier.endOffset() > mark.endOffset());
+    mayFollowRestore =
+        offsets != null && context.getNanos() - offsetsRequestNanos > MIN_RESTORE_NANOS;
     isRequesting = false;
     lastFailure = null;
     offsets = result;

@@ -904,6 +904,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       }
       sender.requestNotices();
     }
+    // The reader verifies its last batch before it passes that, so a higher mark needs no lookup.
+    if (monitor.mayFollowRestore() && offsets.endOffset() <= getKnownBatch().lastOffset() + 1) {
+      checksums.repeatLookup(getKnownBatch());
+    }
     if (isPublishing() && monitor.isIntactThrough(initialHead)) {
       evidence.recordCheckedLeader(offsets.leaderEpoch());
       truncationCheckCount += evidence.isExcluded() ? 1 : 0;
@@ -950,7 +954,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   }
 
   private SourceProgress describeProgress() {
-    PartitionMonitor.TimeMark mark = monitor.findReachedMark(sender.getEndOffset());
+    PartitionMonitor.TimeMark mark =
+        checksums.awaitsRepeatedLookup()
+            ? monitor.getReachedMark()
+            : monitor.findReachedMark(sender.getEndOffset());
     OptionalLong exactHead = halt == null ? OptionalLong.empty() : halt.findHead();
     return new SourceProgress(
         exactHead.orElse(computeHead(sender.getEndOffset())),

@@ -172,6 +172,27 @@ class RestoredKafkaScheduleTest {
     assertSourceFindsReplacement();
   }
 
+  /** The source keeps running, and its request for offsets succeeds before its next fetch. */
+  @Test
+  void completeThroughWaitsIfARestoredPartitionRegrowsToTheSameEnd() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    publishLostEvents();
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var offsetRequests = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(3 * SECOND);
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.produceKeyEvents(LOST_EVENT_COUNT);
+
+    offsetRequests.releaseItems();
+    job.simulation.runFor(2 * SECOND);
+
+    // The checker of P5 compares this read's complete_through with the new events.
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version())
+        .isEqualTo(COPIED_EVENT_COUNT + LOST_EVENT_COUNT);
+    fetches.releaseItems();
+    assertSourceFindsReplacement();
+  }
+
   /**
    * Kafka reports its log's end as the truncation. The record before that is new, but no lookup
    * shows it: it is in an open transaction, or it is not the first of its leader epoch.
