@@ -42,6 +42,7 @@ import dev.braid.core.coordinator.peer.TakeoverCheck;
 import dev.braid.core.coordinator.report.PreloadTable;
 import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.coordinator.report.StatisticsTable;
+import dev.braid.core.coordinator.store.RecordedVersion;
 import dev.braid.core.coordinator.store.StatePublisher;
 import dev.braid.core.coordinator.store.StateReplica;
 import dev.braid.core.coordinator.store.StoreProbe;
@@ -397,6 +398,11 @@ public final class Coordinator {
       granter.setPermit(createPermit());
     }
     return Math.min(rounds.getNextRoundNanos(), isHalted ? Clock.NEVER : replica.sendDueAttempts());
+  }
+
+  /** Makes this process exit if the store has lost {@code recorded}. Call it before any step. */
+  public void requireStateVersion(RecordedVersion recorded) {
+    replica.requireVersion(recorded);
   }
 
   /** Without {@code inspector}, this coordinator starts no job from another one's state. */

@@ -2,7 +2,9 @@ package dev.braid.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.coordinator.store.RecordedVersion;
 import dev.braid.core.coordinator.store.StoredState;
+import dev.braid.core.placement.ClusterState;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,33 @@ class EmptyStoreTest {
     cluster.runFor(20_000);
 
     assertThat(cluster.store.objects.get(StoredState.OBJECT_NAME)).isSameAs(earlierObject);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coordinatorsThatHaveRecordedALostWriteExit(boolean isLost) {
+    TestCluster cluster = TestCluster.startWithJob(3, 3);
+    var earlierObject = cluster.store.objects.get(StoredState.OBJECT_NAME);
+    cluster.killProcess(cluster.workers.get(0));
+    cluster.runFor(5000);
+    ClusterState state = cluster.getCoordinator().getClusterState();
+    RecordedVersion recorded = new RecordedVersion(state.getClusterId(), state.getVersion(), "f");
+    cluster.coordinators.forEach(cluster::killProcess);
+    cluster.workers.forEach(cluster::killProcess);
+    cluster.runFor(1000);
+    if (isLost) {
+      cluster.store.objects.put(StoredState.OBJECT_NAME, earlierObject);
+    }
+    int writeCount = cluster.store.stateWriteCount;
+
+    for (int index = 0; index < 3; index++) {
+      cluster.restartCoordinator(index).coordinator.requireStateVersion(recorded);
+    }
+    cluster.startWorker(0);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.coordinators).allMatch(process -> (process.fatalError != null) == isLost);
+    assertThat(cluster.store.stateWriteCount == writeCount).isEqualTo(isLost);
   }
 
   @Test

@@ -55,6 +55,7 @@ public final class CoordinatorNode {
   private final List<EventLoop> networkLoops = new ArrayList<>();
   private final ShardedTransport transport;
   private final Coordinator coordinator;
+  private final StateVersionFile versionFile;
   private final CoordinatorRounds controlRounds = new CoordinatorRounds();
 
   /** Copies of the coordinator's fields after its last step, for other threads. */
@@ -89,6 +90,12 @@ public final class CoordinatorNode {
                 runtime.directoryLock.loadDirectoryId()),
             new MonitorSection(),
             FatalErrors::haltWithMessage);
+    versionFile =
+        new StateVersionFile(
+            runtime.options.dataDirectory(),
+            runtime.formatStorage(),
+            runtime.startPool("state-version", 1));
+    versionFile.loadVersion().ifPresent(coordinator::requireStateVersion);
   }
 
   /** Returns once both ports are bound, without waiting for the store or for other nodes. */
@@ -230,7 +237,11 @@ public final class CoordinatorNode {
 
   private long stepCoordinator() {
     long deadlineNanos = coordinator.step();
-    clusterState = coordinator.getClusterState();
+    ClusterState state = coordinator.getClusterState();
+    if (state.getVersion() > clusterState.getVersion()) {
+      versionFile.recordVersion(state.getClusterId(), state.getVersion());
+    }
+    clusterState = state;
     readiness = Readiness.of(coordinator.isReady(), coordinator.isCutOff());
     if (coordinator.isReady()) {
       hasBeenReady = true;

@@ -61,6 +61,8 @@ public final class StateReplica {
   /** The version that was copied from the peers before the first read, or 0. */
   private long copiedVersion;
 
+  private @Nullable RecordedVersion recordedVersion;
+
   /** The newest state version that was read in the format of an earlier release, or -1. */
   private long earlierReleaseVersion = -1;
 
@@ -183,6 +185,11 @@ public final class StateReplica {
         StoredState.OBJECT_NAME);
     copiedVersion = snapshot.version();
     applyChange(snapshot);
+  }
+
+  /** Makes it fatal if the store has an earlier version of that cluster's state. */
+  public void requireVersion(RecordedVersion recorded) {
+    recordedVersion = recorded;
   }
 
   public boolean hasReadStore() {
@@ -353,6 +360,11 @@ public final class StateReplica {
       failRead("it belongs to another cluster");
     } else if (snapshot.version() < minimumVersion) {
       failRead("it went back from version " + minimumVersion + " to " + snapshot.version());
+    } else if (recordedVersion != null
+        && snapshot.header().clusterId() == recordedVersion.clusterId()
+        && snapshot.version() < recordedVersion.version()) {
+      listener.handleFatalError(recordedVersion.describeLoss(snapshot.version()));
+      failRead("it precedes version " + recordedVersion.version());
     } else {
       if (StoredState.hasEarlierFormat(object.get().content())) {
         earlierReleaseVersion = snapshot.version();
