@@ -28,4 +28,4 @@ cluster state now holds one sample for each topic (`TopicRetention`), which [eac
 Deriving the answer from the owners' checkpoints was rejected: they cannot tell which partition got a row, so routine retention on a sparse
 partition would degrade the job.
 
-An ordinary rewrite still discards the positions of expired rows, so a later truncation below that rewrite does not report them.
+An ordinary rewrite first [discarded the positions of expired rows](truncation-below-rewrite-goes-unreported.md).

@@ -43,9 +43,14 @@ final class WindowOffsets {
    * Removes the entries that a log lacks whose last retained record has {@code leaderEpoch} and
    * lies before {@code offset}. Returns the earliest window end of those, or {@link
    * Long#MAX_VALUE}. Entries of a topic that a repair has replaced do not count, since the operator
-   * knows of that. With {@link ResultPosition#DELETED_EPOCH}, every entry counts.
+   * knows of that. With {@link ResultPosition#DELETED_EPOCH}, every entry counts. With {@link
+   * ResultPosition#INTACT_EPOCH}, all entries move to the generation of {@code offset}.
    */
   long truncateAt(long offset, int leaderEpoch) {
+    if (leaderEpoch == ResultPosition.INTACT_EPOCH) {
+      entries.replaceAll(entry -> entry.withGeneration(JobOffsets.getGeneration(offset)));
+      return Long.MAX_VALUE;
+    }
     if (leaderEpoch != ResultPosition.DELETED_EPOCH) {
       entries.removeIf(
           entry -> JobOffsets.getGeneration(entry.offset()) != JobOffsets.getGeneration(offset));

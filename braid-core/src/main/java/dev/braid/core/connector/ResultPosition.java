@@ -21,6 +21,9 @@ public record ResultPosition(long[] offsets, int[] leaderEpochs, int[] markerChe
   /** In a retained position, states that the rows of all earlier generations count as lost. */
   public static final int DELETED_EPOCH = -2;
 
+  /** In a retained position, states that the previous generation's records are all in the log. */
+  public static final int INTACT_EPOCH = -3;
+
   /** The position of an edge on which no row counts as written. */
   public static final ResultPosition NONE = new ResultPosition(new long[0], new int[0]);
 

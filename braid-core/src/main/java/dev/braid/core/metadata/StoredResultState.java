@@ -3,6 +3,7 @@ package dev.braid.core.metadata;
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.connector.ResultPosition;
+import dev.braid.core.job.JobOffsets;
 import dev.braid.core.job.ResultLoss;
 import dev.braid.core.placement.FieldCodec;
 import java.util.List;
@@ -40,6 +41,11 @@ public record StoredResultState(List<ResultLoss> losses, List<Partition> partiti
   public record Entry(long firstEndMillis, long offset, int leaderEpoch, int markerChecksum) {
     public Entry extendTo(Entry later) {
       return new Entry(firstEndMillis, later.offset, later.leaderEpoch, later.markerChecksum);
+    }
+
+    public Entry withGeneration(long generation) {
+      long movedOffset = JobOffsets.fromKafkaOffset(generation, JobOffsets.toKafkaOffset(offset));
+      return new Entry(firstEndMillis, movedOffset, leaderEpoch, markerChecksum);
     }
 
     static Entry readFrom(ByteReader reader) {

@@ -87,6 +87,10 @@ final class CheckedResultWriter {
    * during this call if that needs no request.
    */
   void checkPosition(ResultPosition earlier, Callback<PositionCheck> callback) {
+    if (hasOtherGeneration(earlier)) {
+      checkEarlierGeneration(earlier, callback);
+      return;
+    }
     findTruncation(
         earlier,
         chainCallback(
@@ -100,14 +104,8 @@ final class CheckedResultWriter {
             }));
   }
 
-  /** Like {@link #checkPosition}, but compares only offsets and leader epochs. */
+  /** Like {@link #checkPosition}, but compares only offsets and leader epochs of one generation. */
   void findTruncation(ResultPosition earlier, Callback<ResultPosition> callback) {
-    if (!earlier.isNone()
-        && JobOffsets.getGeneration(earlier.offsets()[0])
-            != JobOffsets.getGeneration(position.offsets()[0])) {
-      callback.handleSuccess(position);
-      return;
-    }
     int[] epochs = earlier.leaderEpochs();
     if (IntStream.range(0, epochs.length).noneMatch(index -> hasOtherEpoch(earlier, index))) {
       callback.handleSuccess(computeRetainedPosition(earlier, position));
@@ -124,6 +122,44 @@ final class CheckedResultWriter {
     int[] epochs = new int[position.offsets().length];
     Arrays.fill(epochs, ResultWriter.CURRENT_EPOCH);
     return new ResultPosition(position.offsets(), epochs);
+  }
+
+  private boolean hasOtherGeneration(ResultPosition earlier) {
+    return !earlier.isNone()
+        && JobOffsets.getGeneration(earlier.offsets()[0])
+            != JobOffsets.getGeneration(position.offsets()[0]);
+  }
+
+  /**
+   * A new generation needs every row. It has the same log if a marker of {@code earlier} is still
+   * there, and the owner then keeps the positions of its expired windows.
+   */
+  private void checkEarlierGeneration(ResultPosition earlier, Callback<PositionCheck> callback) {
+    long generation = JobOffsets.getGeneration(position.offsets()[0]);
+    int[] checksums = earlier.markerChecksums();
+    long[] endOffsets = new long[checksums.length];
+    Arrays.setAll(
+        endOffsets,
+        index ->
+            checksums[index] == ResultPosition.NO_MARKER
+                ? 0
+                : JobOffsets.fromKafkaOffset(
+                    generation, JobOffsets.toKafkaOffset(earlier.offsets()[index])));
+    writer.findMarkerChecksums(
+        endOffsets,
+        chainCallback(
+            callback,
+            found -> {
+              int[] epochs = new int[checksums.length];
+              Arrays.setAll(
+                  epochs,
+                  index ->
+                      found[index] != ResultPosition.NO_MARKER && found[index] == checksums[index]
+                          ? ResultPosition.INTACT_EPOCH
+                          : position.leaderEpochs()[index]);
+              callback.handleSuccess(
+                  new PositionCheck(new ResultPosition(position.offsets(), epochs), false));
+            }));
   }
 
   private void checkMarkers(ResultPosition earlier, Callback<PositionCheck> callback) {

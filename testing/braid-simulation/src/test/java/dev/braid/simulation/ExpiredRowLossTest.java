@@ -267,6 +267,20 @@ class ExpiredRowLossTest {
     assertThat(listLosses()).as("losses after a later, ordinary rewrite").isEmpty();
   }
 
+  @Test
+  void truncationBelowAnOrdinaryRewriteReportsTheExpiredWindows() {
+    logs.enableMarkerChecksums();
+    writeWindow(0);
+    expireWindow(0);
+    rebuildSink(job.simulation.getTopology().results().get(0));
+    assertThat(listLosses()).as("losses after the rewrite").isEmpty();
+
+    truncateAt(0);
+
+    waitForLoss(0);
+    acceptLossAndConverge();
+  }
+
   private void rebuildSink(ResultTopic topic) {
     JobTopology topology = job.simulation.getTopology();
     Repairs repairs =
