@@ -34,9 +34,20 @@ replacements reads the group before it commits. It overwrites another cluster's 
 
 **Cost:** One more request for each commit after a takeover. After a move, the first commit takes 30 s, and a stop within that time leaves the earlier, lower offsets.
 
+## A stopped original
+
+An audit noted that the signature tells a reboot from new data directories, so waiting for an operator no longer affects every reboot.
+
+**Fix:** In a job without a sink, no worker overwrites an offset with another cluster's signature. `braid repair --take-over` commits the group's offsets again
+without a signature, after which the rule of 25 s applies. So it needs no stored field, and a running original, which signs again, keeps its group.
+
+**Test:** `OtherCommitterDetectorTest.onlyTheCompleteSignatureOfAnotherClusterConflicts` and `CopiedConsumerGroupIT`.
+
+**Cost:** After most coordinators have lost their data directories at once, the group of a job without a sink stands still until that command.
+
 ## Why the rest has no fix
 
-While the original is stopped, the copy finds the same store, URI and Kafka as a restart or an upgrade of the original on new machines, which must commit.
-An original that is paused or cut off throughout the observation looks like a stopped one. So does an idle one of an earlier release, whose commits
+An earlier release signs no offsets. While such an original is stopped, the copy finds the same store, URI and Kafka as an upgrade of the original on new machines, which must commit.
+An original that is paused or cut off throughout the observation looks like a stopped one. So does an idle one, whose commits
 are all alike, until its offset changes. No task reads these offsets, so no row depends on them. If an operator deletes input by them, the original's sources stop and name
 the offsets. The promises state that assumption, and the script with `--earlier-release` shows what happens without it.

@@ -18,6 +18,18 @@ record GroupOffsets(AdminSession session, JobTopology job) {
     session.commitOffsets(formatGroupId(viewGroup), offsetsByPartition, metadata);
   }
 
+  /** Commits the current offsets of all groups again, without metadata. */
+  void clearMetadata() throws TopicException {
+    for (int viewGroup : job.listActiveGroups()) {
+      Map<Integer, Long> offsets = new HashMap<>();
+      readOffsets(viewGroup)
+          .forEach((sourceIndex, committed) -> offsets.put(sourceIndex, committed.offset()));
+      if (!offsets.isEmpty()) {
+        commitOffsets(viewGroup, offsets, "", /* areViewsAligned= */ true);
+      }
+    }
+  }
+
   Map<Integer, GroupOffset> readOffsets(int viewGroup) throws TopicException {
     Map<TopicPartition, GroupOffset> committed =
         session.readCommittedOffsets(formatGroupId(viewGroup));

@@ -570,6 +570,15 @@ public final class TopicAdministrator {
     }
   }
 
+  /** Removes the signatures of all clusters from the offsets of the job's consumer groups. */
+  public void clearGroupSignatures(JobTopology job) throws TopicException {
+    SourcePlan source = job.plan().source();
+    try (AdminSession session =
+        bindToJob(job).openSession(source.bootstrapServers(), source.topic())) {
+      new GroupOffsets(session, job).clearMetadata();
+    }
+  }
+
   /** Returns the last commits for the sources of {@code viewGroup}, by source index. */
   public Map<Integer, GroupOffset> readGroupOffsets(JobTopology job, int viewGroup)
       throws TopicException {

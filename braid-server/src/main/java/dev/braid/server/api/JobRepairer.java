@@ -95,9 +95,14 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
       boolean takesOver,
       boolean acceptsLoss,
       ResumeOffsets resumeOffsets) {
+    boolean takesOverGroup =
+        failures.isEmpty() && takesOver && job.plan().listActiveSinks().isEmpty();
+    if (takesOverGroup) {
+      clearGroupSignatures(job);
+    }
     if (failures.isEmpty()
         && takesOver
-        && job.input().hasOtherGroupOwner(topics.getStorage())
+        && (takesOverGroup || job.input().hasOtherGroupOwner(topics.getStorage()))
         && job.listActiveResults().stream()
             .noneMatch(topic -> topic.hasOtherOwner(topics.getStorage()))) {
       return new RepairPlan(job, job.withGroupOwnerStorage(topics.getStorage()), failures);
@@ -121,6 +126,17 @@ record JobRepairer(CoordinatorAccess access, TopicAdministrator topics, Executor
           : HttpException.ofConflict(message);
     } catch (IllegalArgumentException refusal) {
       throw HttpException.ofConflict(String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  /** A job that Kafka refuses this commits no offsets either, so only an outage fails it. */
+  private void clearGroupSignatures(JobTopology job) {
+    try {
+      topics.clearGroupSignatures(job);
+    } catch (TopicException failure) {
+      if (failure.isTransient()) {
+        throw HttpException.ofUnavailable(String.valueOf(failure.getMessage()));
+      }
     }
   }
 

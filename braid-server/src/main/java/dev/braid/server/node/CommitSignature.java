@@ -29,6 +29,15 @@ record CommitSignature(List<String> directoryHashes, int majorityCount) {
     return "braid " + String.join(" ", directoryHashes) + " " + UUID.randomUUID();
   }
 
+  /** Returns whether {@code metadata} identifies a cluster, and that is not this one. */
+  boolean conflictsWithMetadata(String metadata) {
+    int hashCount =
+        (int) Arrays.stream(metadata.split(" ")).filter(word -> !word.isEmpty()).count() - 2;
+    return metadata.startsWith("braid ")
+        && hashCount >= majorityCount
+        && !matchesMetadata(metadata);
+  }
+
   boolean matchesMetadata(String metadata) {
     return Arrays.stream(metadata.split(" ")).filter(directoryHashes::contains).count()
         >= majorityCount;

@@ -330,12 +330,19 @@ final class OffsetCommitter implements AutoCloseable {
     }
     Map<Integer, GroupOffset> committedOffsets = topics.readGroupOffsets(job, viewGroup);
     long nowNanos = System.nanoTime();
-    return detectorsByJobId
-        .computeIfAbsent(job.id(), id -> new ConcurrentHashMap<>())
-        .computeIfAbsent(
-            TopicAdministrator.formatGroupId(job, viewGroup),
-            groupId -> new OtherCommitterDetector(groupId, nowNanos))
-        .checkCommit(partitions, committedOffsets, CommitSignature.ofState(cluster), nowNanos);
+    OtherCommitterDetector detector =
+        detectorsByJobId
+            .computeIfAbsent(job.id(), id -> new ConcurrentHashMap<>())
+            .computeIfAbsent(
+                TopicAdministrator.formatGroupId(job, viewGroup),
+                groupId -> new OtherCommitterDetector(groupId, nowNanos));
+    CommitSignature signature = CommitSignature.ofState(cluster);
+    // In a job with a sink, the claim of its topic has decided between the clusters.
+    if (job.plan().listActiveSinks().isEmpty()
+        && detector.checkOtherSignature(committedOffsets, signature)) {
+      return false;
+    }
+    return detector.checkCommit(partitions, committedOffsets, signature, nowNanos);
   }
 
   private boolean commitJobOffsets(JobCommit commit, RoundState state) {

@@ -30,6 +30,7 @@ final class OtherCommitterDetector {
   private @Nullable CommitSignature lastSignature;
   private long observationEndNanos;
   private long absenceEndNanos;
+  private boolean hasLoggedConflict;
 
   OtherCommitterDetector(String groupId, long nowNanos) {
     this.groupId = groupId;
@@ -63,6 +64,26 @@ final class OtherCommitterDetector {
     }
     return !overwritesOtherOffset
         || (nowNanos - observationEndNanos >= 0 && nowNanos - absenceEndNanos >= 0);
+  }
+
+  /**
+   * Returns whether another cluster has signed any of {@code committedOffsets}. That cluster may be
+   * a stopped original, which no observation tells from this cluster's own predecessor.
+   */
+  synchronized boolean checkOtherSignature(
+      Map<Integer, GroupOffset> committedOffsets, CommitSignature signature) {
+    boolean hasConflict =
+        committedOffsets.values().stream()
+            .anyMatch(committed -> signature.conflictsWithMetadata(committed.metadata()));
+    if (hasConflict && !hasLoggedConflict) {
+      LOG.warn(
+          "Coordinators with other data directories have committed to the consumer group {}. This"
+              + " worker commits nothing there until `braid repair JOB --take-over`, which affects"
+              + " only lag tools",
+          groupId);
+    }
+    hasLoggedConflict = hasConflict;
+    return hasConflict;
   }
 
   private void recordOtherCommit(long nowNanos) {

@@ -64,6 +64,20 @@ class OtherCommitterDetectorTest {
     assertThat(detector.checkCommit(Set.of(0), offsets, OTHER, SECONDS.toNanos(70))).isTrue();
   }
 
+  @Test
+  void onlyTheCompleteSignatureOfAnotherClusterConflicts() {
+    CommitSignature incomplete = new CommitSignature(List.of("b2"), 2);
+
+    assertThat(checkOtherSignature(OTHER.createMetadata())).isTrue();
+    assertThat(checkOtherSignature(OWN.createMetadata())).isFalse();
+    assertThat(checkOtherSignature(incomplete.createMetadata())).isFalse();
+    assertThat(checkOtherSignature("")).isFalse();
+  }
+
+  private boolean checkOtherSignature(String metadata) {
+    return detector.checkOtherSignature(Map.of(0, new GroupOffset(5, metadata)), OWN);
+  }
+
   private boolean checkCommit(long offset, String metadata, int second) {
     return detector.checkCommit(
         Set.of(0), Map.of(0, new GroupOffset(offset, metadata)), OWN, SECONDS.toNanos(second));

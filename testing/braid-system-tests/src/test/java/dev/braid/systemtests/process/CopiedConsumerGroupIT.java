@@ -61,6 +61,16 @@ class CopiedConsumerGroupIT {
 
       // The copy now owns the group by its URI, and an original of an earlier release advances.
       assertCommitIsKept(admin, group, MARKER_OFFSET + 1);
+
+      // The signature is that of a stopped original with the same URI.
+      admin
+          .alterConsumerGroupOffsets(
+              group, Map.of(PARTITION, new OffsetAndMetadata(MARKER_OFFSET, "braid 0 nonce")))
+          .all()
+          .get();
+      braid.runCommand("repair", NAME, "--take-over").expectSuccess();
+      assertThat(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get())
+          .containsEntry(PARTITION, new OffsetAndMetadata(MARKER_OFFSET));
     }
   }
 
