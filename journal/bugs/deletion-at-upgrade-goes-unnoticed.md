@@ -43,3 +43,9 @@ No other task sends that request. The test is `DeletionAtUpgradeTest.groupOffset
 `StoredFormats3And4IT.groupOffsetsStopAnOwnerOfWindowsWhoseObjectsWereDeleted` runs it on real processes. Its first version failed, because the short recording of 0.3.0 has committed only the offset 0. It now commits one itself.
 
 Kafka removes the offsets of a group without members after `offsets.retention.minutes`, and refuses them without a permission on the group. History A then equals history B again.
+
+**Third fix.** An audit noted that the proof takes a stop to be for good, which it need not be. An owner that finds no group offset at all now stops with `EXPIRY_UNKNOWN`. The operator knows
+which history it is, and `braid repair` records that no window has expired, after which the owner replays. The tests are `DeletionAtUpgradeTest.ownerWithoutGroupOffsetsStopsInPlaceOfReturningAnExpiredWindow`
+and `repairConfirmsTheReplayOfAnOwnerWithoutGroupOffsets`. It costs one command for an intact job from before 0.4.0 that has an owner without a checkpoint, and no group offsets.
+
+A group that has only the start offsets still counts as history B. That is wrong if every later commit of history A has failed.

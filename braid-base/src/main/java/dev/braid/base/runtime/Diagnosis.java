@@ -58,7 +58,11 @@ public record Diagnosis(
     /** An owner's state predates the reset of a partial task, whose events no replay restores. */
     SPLIT_EVENTS_LOST,
     /** The replay from the restored checkpoint would cross a range that a source omits. */
-    STATE_PRECEDES_GAP
+    STATE_PRECEDES_GAP,
+    /**
+     * Nothing shows whether an owner without a checkpoint has expired windows before an upgrade.
+     */
+    EXPIRY_UNKNOWN
   }
 
   /** The order is stored. Formats 5 and 6 have the first two, as a boolean. */

@@ -1,6 +1,5 @@
 package dev.braid.core.coordinator;
 
-import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.InputLoss;
@@ -105,9 +104,11 @@ final class RepairOperation implements Operation<JobTopology> {
   }
 
   private static CheckpointRecord repairRecord(CheckpointRecord record, TaskReport failure) {
-    return failure.diagnosis().kind() == Diagnosis.Kind.STATE_LOST
-        ? record.withoutCheckpoints()
-        : record;
+    return switch (failure.diagnosis().kind()) {
+      case STATE_LOST -> record.withoutCheckpoints();
+      case EXPIRY_UNKNOWN -> record.mergeRecord(CheckpointRecord.NO_EXPIRED_WINDOWS);
+      default -> record;
+    };
   }
 
   private static List<String> listResultTopicIds(JobTopology job) {

@@ -64,8 +64,13 @@ final class GroupOffsetCheck {
     return requestNanos;
   }
 
-  /** Throws if an offset is above the start offset of the task's view. */
+  /** Throws if the group has no offset, or one above the start offset of the task's view. */
   void checkOffsets() {
+    if (offsetsBySourceIndex.isEmpty()) {
+      throw new PermanentFailureException(
+          "the task has no checkpoint, and the job's consumer group has no readable offset that shows whether it had one before the upgrade. If it had, a replay returns its expired windows",
+          Diagnosis.ofKind(Diagnosis.Kind.EXPIRY_UNKNOWN));
+    }
     JobTopology job = context.getPlacement().getTopology();
     List<Long> startOffsets = job.getGroup(group).startOffsets();
     for (int partition = 0; partition < startOffsets.size(); partition++) {

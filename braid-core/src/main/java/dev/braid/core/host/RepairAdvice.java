@@ -27,6 +27,9 @@ final class RepairAdvice {
               "If the other cluster is gone for good, run `braid repair %s --take-over`"
                   .formatted(job.name());
           case STATE_LOST, STATE_OUTDATED -> "To rebuild the task from Kafka, run " + repair;
+          case EXPIRY_UNKNOWN ->
+              "If none of its objects were deleted, run %s, which replays all input"
+                  .formatted(repair);
           case EXPIRED_ROWS_LOST ->
               "To see what would be lost, run %s. To continue, run %s".formatted(repair, accept);
           case TRUNCATED ->

@@ -158,7 +158,12 @@ public final class RepairPlanner {
                   ? "its result topic has events that Kafka has lost"
                   : "Kafka cannot supply all records after its saved state");
       case EXPIRY_LOST -> throw createExpiryRefusal(task);
-      case EXTERNAL, TOPIC_CHANGED, TOPIC_IN_USE, FUNCTION_FAILED, EXPIRED_ROWS_LOST -> {}
+      case EXTERNAL,
+          TOPIC_CHANGED,
+          TOPIC_IN_USE,
+          FUNCTION_FAILED,
+          EXPIRED_ROWS_LOST,
+          EXPIRY_UNKNOWN -> {}
     }
   }
 

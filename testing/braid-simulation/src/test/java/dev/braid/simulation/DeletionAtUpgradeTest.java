@@ -79,6 +79,30 @@ class DeletionAtUpgradeTest {
     assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
   }
 
+  @Test
+  void ownerWithoutGroupOffsetsStopsInPlaceOfReturningAnExpiredWindow() {
+    job = createJob(view -> view.withLanguageVersion(0));
+    expireWindow();
+    job.simulation.getKafka().setGroupOffsets(Map.of());
+
+    restartWithoutObjects(unused -> CheckpointRecord.NONE);
+
+    assertThat(RepairOutcomes.getDiagnosis(job, job.owner).kind())
+        .isEqualTo(Diagnosis.Kind.EXPIRY_UNKNOWN);
+    assertThat(readWindow(OLD_MILLIS).result().status()).isEqualTo(ReadResult.Status.UNAVAILABLE);
+  }
+
+  @Test
+  void repairConfirmsTheReplayOfAnOwnerWithoutGroupOffsets() {
+    job = createJob(view -> view.withLanguageVersion(0));
+    restartWithoutObjects(unused -> CheckpointRecord.NONE);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+
+    RepairOutcomes.assertRepaired(job);
+
+    assertThat(readWindow(SimulationContext.START_WALL_MILLIS).row().version()).isEqualTo(10);
+  }
+
   /** An earlier release committed the start offsets until every receiver had a checkpoint. */
   @Test
   void ownerReplaysAllInputIfTheGroupHasTheStartOffsets() {
