@@ -85,6 +85,13 @@ Each case breaks an [assumption](../docs/promises.md#what-they-assume) about the
 | 37 | A copy of a store is not always told from its original | A clone has the state of a paused original, and an earlier release checks no claim. A stricter detector could only shorten the overlap. |
 | 39 | A copy of a job without a sink can commit the original's group offsets | A running original is now detected (`CopiedConsumerGroupIT`). Beside a stopped one, the copy finds the same store, URI and Kafka as a cluster that has moved, which must commit. |
 
+A later audit has narrowed four of these proofs: rows [6](bugs/truncation-below-rewrite-goes-unreported.md), [9](bugs/lost-state-write-issues-epoch-twice.md) and
+[39](bugs/copy-commits-group-offsets.md#a-stopped-original), and that of [a deletion at an upgrade](bugs/deletion-at-upgrade-goes-unnoticed.md). Three of its proposals have been neither built nor refuted:
+
+- Row 6: keep a window until its last row has been in the topic for some minutes. It would delay every expiry of a backlog, or of a short retention, by that time.
+- Row 22: extend `retention.ms` at a cancellation, to the end of the latest live window. That helps windows in the future. Any other window stays live for as long as the job is stopped.
+- Row 28: switch the rules once an update has supplied the SQL text.
+
 ### A restored Kafka
 
 [Checksums](reused-leader-epochs.md#checksums-in-cursors-and-positions) reveal a reused leader epoch wherever a leader epoch reveals a truncation. Three cases remain. A second reader (a model) has confirmed that the first two have no fix, and has found one for the third.
