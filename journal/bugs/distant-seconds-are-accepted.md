@@ -15,3 +15,5 @@ That would refuse every replay of a data set that was recorded two years ago, wh
 **Test.** `SampleCheckTest.detectedSecondsFarFromThePresentAreRefused`.
 
 **Cost.** A topic whose seconds really are that far away needs `timestamp_unit = 'seconds'`.
+
+The first version refused a job with times in milliseconds and a card's expiry in seconds, for which no `timestamp_unit` is right. An independent test found that. The check now applies only if one column or `CAST` gets numbers.

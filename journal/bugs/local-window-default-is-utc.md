@@ -14,3 +14,5 @@ were those of nine hours ago.
 **Test.** `WindowRangeTest`.
 
 **Cost.** Clients of views with such a constant must pass the parameter, also where the default was right.
+
+A second independent test hid the offset in seconds, in a product and in a column. Those now need `until` too, as does any addend that is not a constant or derived from the time itself.

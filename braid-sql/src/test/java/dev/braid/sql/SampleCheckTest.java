@@ -100,6 +100,21 @@ class SampleCheckTest {
   }
 
   @Test
+  void distantSecondsBesideAnotherUnitAreAccepted() throws JobFileException {
+    String job =
+        """
+        CREATE SOURCE s (t TIMESTAMP, expiry TIMESTAMP) WITH (bootstrap_servers = 'h:1', topic = 't');
+        CREATE MATERIALIZED VIEW v AS SELECT MAX(t) AS a, MAX(expiry) AS b FROM s GROUP BY 'all';
+        """;
+    SampleCheck check = new SampleCheck(JobCompiler.compileJob(job, Map.of()));
+
+    addRecord(check, "{'t':'2027-01-06','expiry':1930000000}");
+    assertThat(check.findRefusal(1_799_238_000_000L)).isPresent();
+    addRecord(check, "{'t':1799238000000}");
+    assertThat(check.findRefusal(1_799_238_000_000L)).isEmpty();
+  }
+
+  @Test
   void fieldThatNoElementHasIsNamed() throws JobFileException {
     String job =
         """

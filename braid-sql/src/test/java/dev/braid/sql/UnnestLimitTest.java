@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.record.RecordEvaluator;
+import dev.braid.testsupport.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
@@ -50,6 +51,23 @@ class UnnestLimitTest {
     assertThat(deltaCounts).startsWith(0, 100);
     assertThat(evaluateRecord(evaluator, formatRecord(70, 800_000))).isNull();
     assertThat(deltaCounts).startsWith(70, 170);
+  }
+
+  @Test
+  void recordIsRejectedIfManyExpressionsTogetherAreCostly() throws Exception {
+    String conditions =
+        IntStream.range(0, 200)
+            .mapToObj("STARTS_WITH(body, tag || '%d')"::formatted)
+            .collect(Collectors.joining(" OR "));
+    RecordEvaluator evaluator =
+        new RecordEvaluator(compileViews(List.of(TAGS + "GROUP BY " + conditions)), InputRules.V2);
+
+    String rejection = evaluateRecord(evaluator, formatRecord(70, 800_000));
+
+    ExpectedFailure.expectFailure(
+        "One record under hundreds of text expressions ends workers",
+        "the rejection",
+        () -> assertThat(rejection).as("the rejection").isNotNull());
   }
 
   @Test

@@ -55,14 +55,28 @@ public record WindowPlan(
             part instanceof Expression.AtTimeZone
                 || (part instanceof Expression.Call call
                     && (call.operation() == Operation.ADD || call.operation() == Operation.SUBTRACT)
-                    && call.arguments().stream().anyMatch(WindowPlan::isTimeZoneOffset)));
+                    && mayAddOffset(call.arguments().get(0), call.arguments().get(1))));
+  }
+
+  /** A computed addend can be anything, unless it derives from the other, as in a rounding. */
+  private static boolean mayAddOffset(Expression left, Expression right) {
+    if (left instanceof Expression.NumberLiteral || right instanceof Expression.NumberLiteral) {
+      return isTimeZoneOffset(left) || isTimeZoneOffset(right);
+    }
+    return !Expression.containsPart(right, left::equals);
   }
 
   /** Smaller constants, as in a rounding, and larger ones, as for another epoch, are no offsets. */
   private static boolean isTimeZoneOffset(Expression value) {
-    return value instanceof Expression.NumberLiteral literal
-        && Math.abs(literal.value()) >= MIN_ZONE_OFFSET_MILLIS
-        && Math.abs(literal.value()) <= MAX_ZONE_OFFSET_MILLIS;
+    if (!(value instanceof Expression.NumberLiteral literal)) {
+      return false;
+    }
+    long number = Math.abs(literal.value());
+    long millisIfSeconds = TimeUnit.SECONDS.toMillis(number);
+    return (number >= MIN_ZONE_OFFSET_MILLIS && number <= MAX_ZONE_OFFSET_MILLIS)
+        || (number > 0
+            && millisIfSeconds <= MAX_ZONE_OFFSET_MILLIS
+            && millisIfSeconds % MIN_ZONE_OFFSET_MILLIS == 0);
   }
 
   /** Returns the start of the latest window that contains {@code timeMillis}. */

@@ -24,6 +24,7 @@ final class EpochReader {
   private long secondsCount;
 
   private long unknownUnitCount;
+  private boolean hasReadNumber;
   private long minSeconds = Long.MAX_VALUE;
   private long maxSeconds = Long.MIN_VALUE;
 
@@ -35,6 +36,7 @@ final class EpochReader {
    * @param isString whether the record has the number in quotes
    */
   @Nullable String readTime(Value value, @Nullable TimestampUnit statedUnit, boolean isString) {
+    hasReadNumber = true;
     long number = value.number;
     TimestampUnit detectedUnit = EpochNumbers.detectUnit(number);
     if (detectedUnit != null && (statedUnit == null || statedUnit == detectedUnit)) {
@@ -63,6 +65,10 @@ final class EpochReader {
             && (number == 0 || number < -YEAR_MILLIS || number >= YEAR_MILLIS)
         ? null
         : "a number that is not a valid time of the years 2000 to 2099 in any unit; set the source's timestamp_unit";
+  }
+
+  boolean hasReadNumber() {
+    return hasReadNumber;
   }
 
   long getSecondsCount() {

@@ -49,8 +49,14 @@ public final class EpochUnitCheck {
     return Optional.empty();
   }
 
-  /** Returns the reason to refuse the job, if all seconds of a column or a CAST are implausible. */
+  /**
+   * Returns the reason to refuse the job, if all seconds of its only column or CAST with numbers
+   * are implausible. Several can have different units, which timestamp_unit could not state.
+   */
   Optional<String> findDistantSeconds(long nowMillis) {
+    if (countsBySubject.size() > 1) {
+      return Optional.empty();
+    }
     OffsetDateTime now = Instant.ofEpochMilli(nowMillis).atOffset(ZoneOffset.UTC);
     for (Map.Entry<String, Counts> entry : countsBySubject.entrySet()) {
       Counts counts = entry.getValue();
@@ -66,6 +72,9 @@ public final class EpochUnitCheck {
   }
 
   void addCounts(String subject, EpochReader reader) {
+    if (!reader.hasReadNumber()) {
+      return;
+    }
     countsBySubject.merge(
         subject,
         new Counts(

@@ -4,6 +4,7 @@ import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.Diagnosis.HeadStatus;
 import dev.braid.core.channel.DeltaStatus;
 import dev.braid.core.channel.MessageHeader;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.task.TaskContext;
 import java.util.Arrays;
@@ -84,13 +85,15 @@ final class InputHalt {
 
   /**
    * Takes the finding that records were lost within the present leader epoch. Kafka then reports
-   * the end of its log as the truncation, although new records may precede that offset.
+   * the end of its log as the truncation, although new records may precede that offset. Offsets
+   * cannot show that such a loss is reverted either.
    */
   void discardTruncationOffset() {
-    if (loss.kind() == Diagnosis.Kind.TRUNCATED) {
+    if (loss.isTruncation() && !BatchChecksum.isMismatch(loss)) {
       loss =
           new Diagnosis(Diagnosis.Kind.DIVERGED, loss.partition(), 0, 0, loss.sentOffset())
-              .withLastRead(loss.lastRead());
+              .withLastRead(
+                  BatchChecksum.diagnoseUnlocatedLoss(loss.lastRead().offset()).lastRead());
     }
   }
 

@@ -244,7 +244,10 @@ final class PartitionMonitor {
     long endOffset =
         Math.min(result.epochEndOffset(), JobOffsets.toKafkaOffset(result.endOffset()));
     if (loss.isTruncation()) {
-      return lost.leaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH || endOffset < lost.offset();
+      // Only a later election brings records back. Until then, new ones can reach any offset.
+      return lost.leaderEpoch() == RecordBatch.UNKNOWN_LEADER_EPOCH
+          || result.leaderEpoch() <= lost.leaderEpoch()
+          || endOffset < lost.offset();
     }
     return loss.kind() == Diagnosis.Kind.DELETED && result.startOffset() >= loss.toOffset();
   }

@@ -46,6 +46,10 @@ class WindowRangeTest {
       strings = {
         "ts AT TIME ZONE zone",
         "ts + INTERVAL '8' HOUR",
+        "TO_TIMESTAMP_LTZ(seconds + 28800, 0)",
+        "CAST((seconds + 28800) * 1000 AS TIMESTAMP)",
+        "TO_TIMESTAMP_LTZ(seconds + 8 * 3600, 0)",
+        "TO_TIMESTAMP_LTZ(seconds + LENGTH(zone), 0)",
         "COALESCE(ts AT TIME ZONE 'Asia/Tokyo', ts)",
         "(ts - INTERVAL '4' HOUR) AT TIME ZONE 'Asia/Tokyo'"
       })

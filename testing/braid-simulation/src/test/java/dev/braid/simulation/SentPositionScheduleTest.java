@@ -38,6 +38,24 @@ class SentPositionScheduleTest {
     assertThat(JobSuccession.listLosses(JobSuccession.startWithLoss(job))).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartOfAllNodesClearsNoLossWithinALeaderEpoch(boolean hasLaterElection) {
+    publishEventsAndKillWorkers();
+    loseEvents(/* hasElection= */ false, 0);
+    assertSourceStopsBeforeAnyRead();
+
+    job.produceKeyEvents(2 * LOST_EVENT_COUNT);
+    if (hasLaterElection) {
+      job.getInputLog().electLeader();
+    }
+    job.faults.crashCluster();
+    job.simulation.getCluster().startMissingNodes();
+    job.runUntilEpoch(job.owner, 3);
+
+    assertSourceStopsBeforeAnyRead();
+  }
+
   /** The checkers also assert each of the sink's transactions. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, true"})
