@@ -518,3 +518,6 @@ Each group had a second reader who did not write it, unless it says otherwise.
 | Tests that appended `SUM(n) / COUNT(*)` to an imported view, or imported CSV without a final line break, expect the refusal. | As strict |
 | `SimulatedRegistry` gives a stored id a schema that fits no record, and `AvroIT` expects a refusal for a changed id. | Less strict: neither replays records that fit both schemas, which is a known issue. |
 | `DeduplicationChecker` tolerates no single wrong clock. | Stricter |
+| Schedules of lost input drop the sources' sent positions, so that they still test the tasks' own evidence. | As strict. The healthy cases of `TopicChangeTest` had dropped them too, and have them again. |
+| `RescaleExpiryTest.continueWith` lifts its isolation bound slightly earlier, and `LocalRecoveryChecker` lets a child's copy read its parent's prefixes. | Slightly less strict. The second is needed, because a job now continues an interrupted rescale. |
+| Tumbling views of the simulation have one owner for a key, and `HoppingBacklogIT` expects counts in place of a failed source. | As strict, but the routing of stored views has less coverage. |

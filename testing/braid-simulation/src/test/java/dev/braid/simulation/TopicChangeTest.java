@@ -33,7 +33,7 @@ class TopicChangeTest {
 
   @Test
   void addedAndIdlePartitionsKeepCompleteThroughTrueAndCurrent() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     job.produceKeyEvents(1);
     job.simulation.runFor(5 * SECOND);
     job.simulation.getKafka().addInputPartition(0);
@@ -48,7 +48,7 @@ class TopicChangeTest {
 
   @Test
   void sourceStopsWhenUnreadOffsetsAreDeleted() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     var fetches = job.holdKafkaRequests(SOURCE, "fetch");
     job.produceKeyEvents(5);
     job.getInputLog().deleteRecordsBefore(3);
@@ -59,8 +59,7 @@ class TopicChangeTest {
 
   @Test
   void onlyTheTaskThatNeedsDeletedOffsetsStops() {
-    ScriptedJob job =
-        ScriptedJob.createWithoutSentPositions(options -> options.bufferBudgetBytes = 1);
+    ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = 1);
     job.faults.restartTask(job.owner, 3 * SECOND);
     job.runWithLoad(2 * SECOND);
     job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset());
@@ -277,9 +276,7 @@ class TopicChangeTest {
   /** Partition 0 has no record of its current leader, and partition 1 has no record at all. */
   @Test
   void leaderChangeThatTheSourceHasCheckedMakesNoKeyWaitForAPartialTask() {
-    ScriptedJob job =
-        ScriptedJob.createWithoutSentPositions(
-            options -> options.checkpointIntervalNanos = 600 * SECOND);
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 600 * SECOND);
     job.produceKeyEvents(3);
     job.readUntilKeyIsCurrent();
     job.simulation.getKafka().getInputLogs().forEach(log -> log.electLeader());
@@ -294,7 +291,7 @@ class TopicChangeTest {
 
   @Test
   void cleanElectionWhileAllTasksAreDownDelaysNoRecovery() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     job.produceKeyEvents(3);
     job.simulation.runFor(3 * SECOND);
     List<TaskId> tasks = job.simulation.getTopology().listTasks();
@@ -380,7 +377,7 @@ class TopicChangeTest {
 
   @Test
   void truncationOfRecordsThatNoTaskHasReadStopsNothing() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     job.produceKeyEvents(5);
     job.runUntilCheckpoint(SOURCE);
     holdTasks(job, List.of(SOURCE), 3 * SECOND);
@@ -391,7 +388,7 @@ class TopicChangeTest {
 
   @Test
   void sourcesStopWhenTheInputTopicIsRecreated() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     job.runWithLoad(SECOND);
     job.simulation.getCheckers().getTaskFailure().permitFailures(TaskId.ofSource(1)::equals);
     job.simulation.getKafka().recreateInputTopic();
@@ -400,7 +397,7 @@ class TopicChangeTest {
 
   @Test
   void sinkStopsWhenItsTopicIsRecreatedAndReadsGoOn() {
-    ScriptedJob job = ScriptedJob.createWithoutSentPositions();
+    ScriptedJob job = new ScriptedJob();
     TaskId idleSink = new TaskId(job.sink.kind(), 0, 1 - job.sink.index());
     job.simulation.getCheckers().getTaskFailure().permitFailures(idleSink::equals);
     job.simulation.getKafka().recreateResultTopics();
