@@ -13,6 +13,7 @@ import dev.braid.core.host.TaskExecutors;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.Endpoint;
 import dev.braid.core.job.InputTopic;
 import dev.braid.core.job.JobPlacement;
@@ -101,6 +102,14 @@ public final class WarmUpJob implements WarmUp {
     @Override
     public Endpoint getEndpoint(TaskId task) {
       return ENDPOINT;
+    }
+
+    /** The copy has no earlier release and no consumer group, so its owners check no offsets. */
+    @Override
+    public CheckpointRecord getCheckpointRecord(TaskId task) {
+      return topology.sealsWindows(task)
+          ? CheckpointRecord.NO_EXPIRED_WINDOWS
+          : CheckpointRecord.NONE;
     }
   }
 
