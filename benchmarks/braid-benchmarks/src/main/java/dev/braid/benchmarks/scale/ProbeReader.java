@@ -31,12 +31,15 @@ final class ProbeReader implements AutoCloseable {
   private final UniqueProbes probes;
   private final HotKeyProbes hotKeyProbes;
   private final ReaderPool readers;
+  private final Duration clockError;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(THREAD_COUNT + 1 + LONG_TIMEOUTS.size());
   private final AtomicInteger firstPendingProbe = new AtomicInteger();
   private final AtomicInteger nextPage = new AtomicInteger();
 
-  ProbeReader(UniqueProbes probes, HotKeyProbes hotKeyProbes, ReaderPool readers) {
+  ProbeReader(
+      UniqueProbes probes, HotKeyProbes hotKeyProbes, ReaderPool readers, Duration clockError) {
+    this.clockError = clockError;
     this.probes = probes;
     this.hotKeyProbes = hotKeyProbes;
     this.readers = readers;
@@ -95,7 +98,14 @@ final class ProbeReader implements AutoCloseable {
 
   private void readHotKey() {
     for (KeyResult result : readSellers(List.of(hotKeyProbes.formatKey()), HOT_KEY_TIMEOUT)) {
-      hotKeyProbes.recordRevenue(Row.ofResult(result).revenueCents(), System.currentTimeMillis());
+      JsonNode row = result.row();
+      String completeThrough = row == null ? null : row.path("complete_through").textValue();
+      hotKeyProbes.recordRow(
+          Row.ofResult(result).revenueCents(),
+          completeThrough == null
+              ? UniqueProbes.NEVER
+              : Instant.parse(completeThrough).minus(clockError).toEpochMilli(),
+          System.currentTimeMillis());
     }
   }
 

@@ -46,7 +46,7 @@ final class ProbeReport {
     for (int second = 0;
         second * UniqueProbes.PROBES_PER_SECOND < probes.size();
         second += INTERVAL_SECONDS) {
-      printInterval(output, second);
+      printInterval(output, startMillis, second);
     }
     incidents.forEach(incident -> printIncident(output, incident, startMillis));
     LongPredicate isSteady =
@@ -57,11 +57,11 @@ final class ProbeReport {
     output.printf(
         "steady: %s hot key=%s age of complete_through=%s%n",
         describeDelays(steadyProbes, (probe, channel) -> true),
-        hotKeyProbes.summarizeDelays(isSteady).formatTail(),
+        hotKeyProbes.describeDelays(isSteady),
         formatTail(Arrays.stream(steadyProbes).mapToLong(probes::getCompletenessAgeMillis)));
   }
 
-  private void printInterval(PrintWriter output, int second) {
+  private void printInterval(PrintWriter output, long startMillis, int second) {
     int[] selected =
         IntStream.range(
                 second * UniqueProbes.PROBES_PER_SECOND,
@@ -83,10 +83,14 @@ final class ProbeReport {
                             layout.getTask(path.get(1)).worker()))
             .orElse("-");
     output.printf(
-        "from %d s, off all paths: %s, slowest from %s%n",
+        "from %d s, off all paths: %s, slowest from %s; hot key=%s%n",
         second,
         describeDelays(selected, (probe, channel) -> !isOnAnyPath(probe, channel)),
-        slowestPath);
+        slowestPath,
+        hotKeyProbes.describeDelays(
+            millis ->
+                millis >= startMillis + second * 1000L
+                    && millis < startMillis + (second + INTERVAL_SECONDS) * 1000L));
   }
 
   private int[] selectProbes(LongPredicate matchesAcknowledgementMillis) {
@@ -117,7 +121,7 @@ final class ProbeReport {
         sharePercent,
         describeDelays(selected, (probe, channel) -> isOnPath(incident.tasks, probe, channel)),
         describeDelays(selected, (probe, channel) -> !isOnAnyPath(probe, channel)),
-        hotKeyProbes.summarizeDelays(incident::includesTime).formatTail(),
+        hotKeyProbes.describeDelays(incident::includesTime),
         sampler.describeResources(incident));
   }
 

@@ -60,7 +60,7 @@ final class ProbeRun {
             load.createSeededUpdates().updateCount(),
             clockError);
     ExecutorService executor = Executors.newCachedThreadPool();
-    try (ProbeReader probeReader = new ProbeReader(probes, hotKeyProbes, readers);
+    try (ProbeReader probeReader = new ProbeReader(probes, hotKeyProbes, readers, clockError);
         HistoryReader historyReader =
             new HistoryReader(readers, events, checkers, violations, settings)) {
       List<Future<?>> topicReads = new ArrayList<>();
