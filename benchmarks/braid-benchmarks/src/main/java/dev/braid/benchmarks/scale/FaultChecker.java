@@ -114,13 +114,7 @@ final class FaultChecker {
             .filter(probe -> probes.getArrivalMillis(probe, channel) != UniqueProbes.NEVER)
             .toArray();
     int[] offPath =
-        Arrays.stream(arrived)
-            .filter(
-                probe ->
-                    !hasOutage(
-                        finalTasks.listPath(probes, probe, channel),
-                        probes.getAcknowledgementMillis(probe)))
-            .toArray();
+        Arrays.stream(arrived).filter(probe -> !isExcused(probes, probe, channel)).toArray();
     Percentiles delays =
         Percentiles.ofNanos(
             Arrays.stream(offPath)
@@ -142,6 +136,12 @@ final class FaultChecker {
     return "%s: %d of %d probes were off the faults' paths, with a median of %d ms and p99/max %s"
         .formatted(
             channel, offPath.length, arrived.length, delays.p50Millis(), delays.formatTail());
+  }
+
+  /** Returns whether P3 does not apply to the probe, because a fault was on its path. */
+  boolean isExcused(UniqueProbes probes, int probe, Channel channel) {
+    return hasOutage(
+        finalTasks.listPath(probes, probe, channel), probes.getAcknowledgementMillis(probe));
   }
 
   /** A fault need not move the tasks that it hits. */

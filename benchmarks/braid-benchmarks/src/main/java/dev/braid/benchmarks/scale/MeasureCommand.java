@@ -138,7 +138,8 @@ final class MeasureCommand implements Callable<Integer> {
       executor.shutdownNow();
     }
     RawResults rawResults = new RawResults(rawDirectory);
-    rawResults.writeProbes(run.probes, initialTasks, load.getStartMillis());
+    // The probes are written again with their excuses, unless a request below fails.
+    rawResults.writeProbes(run.probes, initialTasks, load.getStartMillis(), null);
     rawResults.writeTasks("initial-tasks", initialTasks);
     rawResults.writeText("initial-leaders.csv", initialLeaders);
     rawResults.writeText("metrics.txt", sampler.listRawSamples());
@@ -169,6 +170,8 @@ final class MeasureCommand implements Callable<Integer> {
       output.println(checker.checkDelays(run.probes, channel));
     }
     violations.printOutcomes(output, Promise.values());
+    rawResults.writeProbes(run.probes, initialTasks, load.getStartMillis(), checker);
+    rawResults.writeText("final-leaders.csv", input.listLeaders());
     return hasInjectedAll ? violations.getExitCode() : 1;
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what a report is computed from, so that an expensive run can be analyzed again. */
 final class RawResults {
@@ -20,22 +21,25 @@ final class RawResults {
     this.directory = Files.createDirectories(directory);
   }
 
-  /** Writes one line for each arrival of a probe. */
-  void writeProbes(UniqueProbes probes, TaskLayout layout, long startMillis) throws IOException {
+  /** Writes one line for each arrival of a probe. Without a {@code checker}, none is excused. */
+  void writeProbes(
+      UniqueProbes probes, TaskLayout layout, long startMillis, @Nullable FaultChecker checker)
+      throws IOException {
     try (Writer writer = openWriter("probes.csv.gz")) {
-      writer.write("scheduled_ms,acknowledged_ms,channel,delay_ms,read_ms,path\n");
+      writer.write("scheduled_ms,acknowledged_ms,channel,delay_ms,read_ms,path,is_excused\n");
       for (int probe = 0; probe < probes.size(); probe++) {
         for (Channel channel : Channel.values()) {
           if (probes.getArrivalMillis(probe, channel) != UniqueProbes.NEVER) {
             writer.write(
-                "%s,%s,%s,%s,%s,%s\n"
+                "%s,%s,%s,%s,%s,%s,%s\n"
                     .formatted(
                         probe * 1000L / UniqueProbes.PROBES_PER_SECOND,
                         probes.getAcknowledgementMillis(probe) - startMillis,
                         channel,
                         probes.getDelayMillis(probe, channel),
                         channel == Channel.HTTP ? probes.getReadMillis(probe) : 0,
-                        String.join(" ", layout.listPath(probes, probe, channel))));
+                        String.join(" ", layout.listPath(probes, probe, channel)),
+                        checker != null && checker.isExcused(probes, probe, channel)));
           }
         }
       }

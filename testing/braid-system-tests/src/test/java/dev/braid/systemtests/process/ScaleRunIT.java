@@ -103,9 +103,14 @@ class ScaleRunIT {
     assertThat(
             openProgram(directory.resolve("braid/scripts/scale-report"))
                 .runCommand(
-                    "reports", "--inventory=hosts.txt", "--start-at=0", "--seconds=9999999999")
+                    "reports",
+                    "--inventory=hosts.txt",
+                    "--start-at=0",
+                    "--seconds=9999999999",
+                    "--raw-directory=reports/scale-raw")
                 .expectSuccess())
-        .containsPattern("worker x 2 \\| 1 \\| \\d+\\.\\d%");
+        .containsPattern("worker x 2 \\| 1 \\| \\d+\\.\\d%")
+        .containsPattern("HTTP \\| On \\| .* leader on " + NETWORK + "1 ");
     assertThat(readReport("scale-threads-" + NETWORK + "3.log"))
         .contains(",all threads,", "," + NETWORK + "3-0-tasks-");
   }
