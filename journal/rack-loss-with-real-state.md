@@ -6,3 +6,42 @@
    and what does a profile of that moment show? One machine cannot answer this, because it has neither the disk for 225 GB and their copies, nor a network. The shape is that run's: 119 machines with 250 cores.
 2. What do the changes that follow from the profile gain, in the same shape?
 3. Do P1 to P5 hold with 2,000 workers and 40,000 tasks at 3M events/s, when the lost rack has 750 MB a task? No smaller cluster has 2,000 peers for each source worker.
+
+Each answer is **one run**. Traffic went through tunnels on the machines' own cores, and processors differ by up to a factor of 2 between machines and runs.
+
+## The method for 60 workers
+
+There are 15 workers in the rack `heavy`, 45 other workers, 50 MinIO servers and 3 coordinators with 2 cores each, and 3 brokers, a driver, a producer and a verifier with 4.
+The rack goes silent 5 s into a burst of 3.3 times the load, and its machines return empty 15 s later.
+
+```sh
+BRAID_DISK_CACHE_MIB=18000 scripts/scale-run all "${options[@]}" --partitions 16 --parallelism 600 --state-mb 5 --rack-state-mb heavy=750 \
+  --seeded-rate 2000 --load 0:160:90000,55:15:210000 --faults 60:freeze:heavy --replace-after 15 --timeout 12m --end-timeout 120s --readers 8 \
+  --clock-error 170ms --measure-option=--status-interval=10s --measure-option=--timed-partitions=8 --measure-option=--sample-interval=2s
+```
+
+Around the fault, each worker also recorded its metrics and each thread's `schedstat`, which has its running time and its wait for a core. Five ran `perf record -a`.
+
+## The first run, on ceb0a38e
+
+It cost 48 core-hours. **All 18.0M events were exact, and P1, P2 and P5 passed. P3 and P4 failed.** Hosts stole 11% of the survivors' time and 32% of the brokers'.
+
+**My profiler spoiled a part of it.** `JFR.start` on 15 workers and the coordinators, 10 s into the load, made events up to 7.5 s late, and raised the suspicion timeouts for half a minute. Start a recording with the JVM instead.
+
+- **The sink no longer stalls.** Healthy owners behind a lost sink were at most 8.2 s late, where b6ee4b15 took 58 s.
+- **All 285 lost tasks waited for one source's backfill, not for its restore.** That source read again after 2.7 s. From 3.6 to over 6.2 s it read no new record, while it read 280,000 old ones for the lost owners, whose checkpoints
+  were up to 45 s old. That is 110,000 a second, in a JVM that had never run a source, beside a restored sink and five restoring owners. The compilers took 0.45 of its two cores. A source whose new worker already had one ran 2.3 s earlier.
+- **Metadata takes up to 2.1 s because its threads wait for a core.** The profiles have no single slow call. Downloads begin at once, and that worker had fetched 140 MB after 2.8 s. The table below has the waits.
+- **Most of a download's cost is in the kernel.** On four of the five workers, 23 to 32% of all samples allocated pages, which I attribute to the disk cache's writes. The tunnel, kernel workers and the router took 0.7 cores.
+- **New keys of a restored owner reached the topic up to 21 s after it published,** while HTTP had them within 0.6 s.
+- **Nine of 15 workers were revoked after 1.8 s** in place of 1.05, which is the timeout of a contended worker. They had all four lost sources. The profiler may have contributed.
+- **Relief moved 41 tasks that were on time,** because hosts stole 50 to 55% of two workers' time. Their rows were then up to 18.6 s late in the topic. That broke P4 and P3.
+- No source was slow by itself. The two readers that lagged waited 60 and 191 ms for Kafka, and 2.0 and 3.8 s for their own tasks.
+
+| Cores of a survivor: running / waiting for a core | Before the fault | 1 to 2 s after it | 2 to 4 s | 8 to 30 s |
+| --- | --- | --- | --- | --- |
+| Event loops | 0.09 / 0.11 | 0.20 / 1.29 | 0.18 / 1.01 | 0.11 / 0.60 |
+| Store threads | 0.01 / 0.06 | 0.30 / 2.67 | 0.24 / 1.93 | 0.18 / 0.89 |
+| Disk threads | 0.02 / 0.07 | 0.06 / 0.45 | 0.08 / 0.37 | 0.28 / 0.91 |
+| Compilers | 0.02 / 0.02 | 0.34 / 1.17 | 0.26 / 0.88 | 0.09 / 0.28 |
+| The machine is idle | 67% | 5% | 8% | 13% |
