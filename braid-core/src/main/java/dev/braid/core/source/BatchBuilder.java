@@ -52,6 +52,7 @@ final class BatchBuilder implements DeltaConsumer {
   private final DeltaGroup[] groups;
   private final Combiner[] combiners;
 
+  private final ByteWriter entryBytes = new ByteWriter(0);
   private final ByteWriter sectionBytes = new ByteWriter();
   private final long[] sampledTimestamps;
   private final EarlierGroups earlierGroups = new EarlierGroups();
@@ -118,7 +119,7 @@ final class BatchBuilder implements DeltaConsumer {
     this.evaluator = new RecordEvaluator(offsetPlan, evaluatorRules);
     this.columnar = ColumnarEvaluator.tryCreate(offsetPlan, evaluatorRules);
     this.combiners = new Combiner[topology.plan().views().size()];
-    Arrays.setAll(combiners, view -> new Combiner(topology, view));
+    Arrays.setAll(combiners, view -> new Combiner(topology, view, entryBytes));
     this.groups = new DeltaGroup[combiners.length];
     Arrays.setAll(groups, view -> new DeltaGroup(topology.plan().views().get(view).layout()));
     this.observer = observer;
@@ -196,6 +197,7 @@ final class BatchBuilder implements DeltaConsumer {
     // The evaluator's buffers double until they fit the texts of the longest record.
     long memoryBytes =
         sectionBytes.getArray().length
+            + entryBytes.getArray().length
             + 2L * maxRecordBytes
             + (long) Long.BYTES * sampledTimestamps.length
             + (columnar == null ? 0 : columnar.getMemoryBytes());
@@ -438,6 +440,10 @@ final class BatchBuilder implements DeltaConsumer {
             receivers.toIntArray(),
             sectionStarts.toIntArray(),
             sectionBytes.toByteArray());
+    if (sectionBytes.size() > 2L * maxBatchBytes) {
+      // The memory areas reserve no buffer for a batch that one record has overrun this far.
+      sectionBytes.releaseArray();
+    }
     fromOffset = position;
     sizeBytes = 0;
     if (deferredViews != 0) {

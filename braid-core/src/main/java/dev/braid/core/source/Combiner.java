@@ -44,7 +44,9 @@ final class Combiner {
   private final long[] rowHashes = new long[DeltaGroup.CAPACITY];
   private final int[] order = new int[DeltaGroup.CAPACITY];
   private final int[] valueOffsets = new int[DeltaGroup.CAPACITY];
-  private final ByteWriter entries = new ByteWriter(0);
+
+  /** Holds entries only during {@link #drainSections}, so a builder's combiners share it. */
+  private final ByteWriter entries;
 
   private final IntArrayList entryStarts = new IntArrayList();
   private final BatchMarkers markers = new BatchMarkers();
@@ -57,7 +59,8 @@ final class Combiner {
 
   private final IntArrayList nextRows = new IntArrayList();
 
-  Combiner(JobTopology topology, int view) {
+  Combiner(JobTopology topology, int view, ByteWriter entries) {
+    this.entries = entries;
     this.view = view;
     this.layout = topology.plan().views().get(view).layout();
     this.router = new KeyRouter(topology);
@@ -93,7 +96,6 @@ final class Combiner {
         2L * order.length + (long) nextRows.elements().length + entryStarts.elements().length;
     return table.getMemoryBytes()
         + blobTable.getMemoryBytes()
-        + entries.getArray().length
         + Integer.BYTES * intCount
         + (long) Long.BYTES * rowHashes.length
         + (panes == null ? 0 : panes.getMemoryBytes());

@@ -32,6 +32,9 @@ record DecodingLimits(
 
   private static final int MAX_PANE_BATCH_BYTES = 8 << 20;
 
+  /** Finishing a batch takes a buffer of up to twice its size, and a copy. */
+  private static final int OVERRUN_DIVISOR = 3;
+
   private static final int MIN_OVERRUN_BYTES = 4 << 20;
   private static final int MAX_OVERRUN_BYTES = 512 << 20;
 
@@ -71,7 +74,9 @@ record DecodingLimits(
         (int)
             Math.min(
                 MAX_OVERRUN_BYTES,
-                Math.max(MIN_OVERRUN_BYTES, memory.getLimitBytes(MemoryArea.DECODING))),
+                Math.max(
+                    MIN_OVERRUN_BYTES,
+                    memory.getLimitBytes(MemoryArea.DECODING) / OVERRUN_DIVISOR)),
         inputBytes,
         Math.min(inputBytes / 2, (long) OUTPUT_FRAME_COUNT * settings.maxFrameBytes()));
   }

@@ -1,7 +1,6 @@
 package dev.braid.core.source;
 
 import dev.braid.base.bytes.ByteReader;
-import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -47,14 +46,16 @@ public record DeltaBatch(
   /** Returns a copy in which the sections of the receivers outside {@code isKept} are discarded. */
   DeltaBatch retainSections(IntPredicate isKept) {
     int[] keptStarts = new int[sectionStarts.length];
-    ByteWriter keptBytes = new ByteWriter();
     for (int section = 0; section < receivers.length; section++) {
-      if (isKept.test(receivers[section])) {
-        keptBytes.writeBytes(bytes, sectionStarts[section], getSectionBytes(section));
-      }
-      keptStarts[section + 1] = keptBytes.size();
+      keptStarts[section + 1] =
+          keptStarts[section] + (isKept.test(receivers[section]) ? getSectionBytes(section) : 0);
     }
-    return new DeltaBatch(fromOffset, toOffset, receivers, keptStarts, keptBytes.toByteArray());
+    byte[] keptBytes = new byte[keptStarts[receivers.length]];
+    for (int section = 0; section < receivers.length; section++) {
+      int length = keptStarts[section + 1] - keptStarts[section];
+      System.arraycopy(bytes, sectionStarts[section], keptBytes, keptStarts[section], length);
+    }
+    return new DeltaBatch(fromOffset, toOffset, receivers, keptStarts, keptBytes);
   }
 
   /**

@@ -22,6 +22,7 @@ import dev.braid.core.plan.SourceColumn;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.UnnestPlan;
 import dev.braid.core.plan.ViewPlan;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -79,6 +80,23 @@ class UnnestBatchTest {
                   .retainSections(receiver -> receivers.getTask(receiver).stage() == requiredView)
                   .bytes());
     }
+  }
+
+  @Test
+  void builderKeepsNoCopyOfABatchThatOneRecordHasOverrun() {
+    int viewCount = 32;
+    List<ViewPlan> views = Collections.nCopies(viewCount, topology.plan().views().get(0));
+    BatchBuilder wide =
+        new BatchBuilder(
+            topology.withPlan(new JobPlan(topology.plan().source(), views, List.of())), 0);
+    wide.setLimits(new DecodingLimits(1, 1, Integer.MAX_VALUE, 1, 1));
+    wide.addRecords(createBlock(index -> "tag-" + index), BLOCK_SIZE);
+    long previousBytes = wide.getMemoryBytes();
+
+    int batchBytes = wide.finishBatch().bytes().length;
+
+    // Each view keeps only the starts of its entries, and all share the buffer of one.
+    assertThat(wide.getMemoryBytes() - previousBytes).isLessThan(batchBytes);
   }
 
   @Test

@@ -70,7 +70,7 @@ class HoppingBacklogIT {
     assertThat(CLUSTER.openWorkerClients()).hasSize(1);
   }
 
-  /** A record has almost 1 MiB of deltas for each view, and these heaps allow 9.6 MiB. */
+  /** A record has almost 1 MiB of deltas for each view, and these heaps allow 4 MiB. */
   @Test
   void recordWhoseDeltasExceedTheLimitIsCountedInEveryView() throws Exception {
     String kafka = CLUSTER.readManifest().kafka();
