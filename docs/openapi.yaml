@@ -1092,6 +1092,7 @@ components:
         fenced_after_ms: { type: [integer, "null"] }
         restored_after_ms: { type: [integer, "null"] }
         running_after_ms: { type: [integer, "null"] }
+        committed_after_ms: { type: [integer, "null"] }
 
     Task:
       type: object

@@ -172,6 +172,7 @@ public final class StatusCommand implements Runnable {
         "cause",
         "worker",
         "running_after_ms",
+        "committed_after_ms",
         "tasks");
     printRejections(status, output);
   }

@@ -8,6 +8,7 @@ import java.util.List;
  * the start until all those tasks had completed the phase, and is {@link #INCOMPLETE} until then.
  *
  * @param startWallMillis the lost worker's last heartbeat, or the report that the task had stopped
+ * @param committedAfterMillis when its sink tasks had also committed the rows that waited for them
  */
 public record Recovery(
     Cause cause,
@@ -17,7 +18,8 @@ public record Recovery(
     long placedAfterMillis,
     long fencedAfterMillis,
     long restoredAfterMillis,
-    long runningAfterMillis) {
+    long runningAfterMillis,
+    long committedAfterMillis) {
   public static final long INCOMPLETE = -1;
 
   /** Why the tasks needed new epochs. */

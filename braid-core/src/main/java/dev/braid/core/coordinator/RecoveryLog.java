@@ -5,6 +5,7 @@ import dev.braid.core.coordinator.liveness.FailureDetector;
 import dev.braid.core.coordinator.report.ReportTable;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateChange;
@@ -35,7 +36,8 @@ final class RecoveryLog {
     PLACED,
     FENCED,
     RESTORED,
-    RUNNING
+    RUNNING,
+    COMMITTED
   }
 
   private record Origin(int jobId, int sessionId, Recovery.Cause cause) {}
@@ -78,7 +80,8 @@ final class RecoveryLog {
           phaseMillis.getOrDefault(Phase.PLACED, Recovery.INCOMPLETE),
           phaseMillis.getOrDefault(Phase.FENCED, Recovery.INCOMPLETE),
           phaseMillis.getOrDefault(Phase.RESTORED, Recovery.INCOMPLETE),
-          phaseMillis.getOrDefault(Phase.RUNNING, Recovery.INCOMPLETE));
+          phaseMillis.getOrDefault(Phase.RUNNING, Recovery.INCOMPLETE),
+          phaseMillis.getOrDefault(Phase.COMMITTED, Recovery.INCOMPLETE));
     }
   }
 
@@ -205,6 +208,8 @@ final class RecoveryLog {
       case FENCED -> placement.isFenced() || hasStarted;
       case RESTORED -> hasStarted;
       case RUNNING -> state.isPublishing();
+      // A sink task publishes from its subscriptions on, before it has written a row.
+      case COMMITTED -> lostEpoch.task().kind() != TaskKind.SINK || state == TaskState.RUNNING;
     };
   }
 

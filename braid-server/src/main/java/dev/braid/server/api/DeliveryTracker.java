@@ -8,6 +8,7 @@ import dev.braid.core.job.DeliveryProblem.Cause;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.server.api.Delivery.Problem;
 import dev.braid.server.metrics.SampleSet;
@@ -78,9 +79,11 @@ public final class DeliveryTracker {
       job.takeoverWait()
           .ifPresent(message -> addOwnProblem(problems, Cause.TAKEOVER_BLOCKED, message));
     }
-    if (job.status().state() != JobStatus.State.RUNNING
-        || !problems.keySet().stream().allMatch(Cause::isSymptom)) {
+    if (!problems.keySet().stream().allMatch(Cause::isSymptom)) {
       problems.keySet().removeIf(Cause::isSymptom);
+    } else if (job.status().state() != JobStatus.State.RUNNING) {
+      // A large job nearly always recovers some task, which does not explain a stalled sink.
+      problems.keySet().retainAll(areSinksPublishing(job) ? Set.of(Cause.SINK_STALLED) : Set.of());
     }
     for (ResultTopic topic : job.getTopology().listActiveResults()) {
       rowLosses
@@ -111,6 +114,13 @@ public final class DeliveryTracker {
     Delivery delivery = new Delivery(List.copyOf(problems.values()), sinks, recordsPerSecond);
     entriesByJobId.put(job.getTopology().id(), new Entry(delivery, affectedTasks));
     return delivery;
+  }
+
+  private static boolean areSinksPublishing(JobSnapshot job) {
+    return job.tasks().stream()
+        .filter(task -> task.task().kind() == TaskKind.SINK)
+        .map(TaskStatus::state)
+        .allMatch(state -> state != null && state.isPublishing());
   }
 
   /** A task without statistics keeps the problems of its last ones. */

@@ -87,7 +87,8 @@ record JobReport(
       @Nullable Long placedAfterMs,
       @Nullable Long fencedAfterMs,
       @Nullable Long restoredAfterMs,
-      @Nullable Long runningAfterMs) {}
+      @Nullable Long runningAfterMs,
+      @Nullable Long committedAfterMs) {}
 
   static JobReport describeJob(
       JobSnapshot snapshot,
@@ -215,7 +216,8 @@ record JobReport(
         describePhaseEnd(recovery.placedAfterMillis()),
         describePhaseEnd(recovery.fencedAfterMillis()),
         describePhaseEnd(recovery.restoredAfterMillis()),
-        describePhaseEnd(recovery.runningAfterMillis()));
+        describePhaseEnd(recovery.runningAfterMillis()),
+        describePhaseEnd(recovery.committedAfterMillis()));
   }
 
   private static @Nullable Long describePhaseEnd(long elapsedMillis) {

@@ -17,6 +17,7 @@ const PHASES = [
   { field: "fenced_after_ms", color: "partial", label: "fence" },
   { field: "restored_after_ms", color: "source", label: "restore" },
   { field: "running_after_ms", color: "aggregate", label: "catch up" },
+  { field: "committed_after_ms", color: "sink", label: "commit" },
 ];
 const MAX_NAMED_TASK_COUNT = 50;
 
@@ -67,6 +68,6 @@ function createRecoveryRow(recovery) {
       recovery.tasks.length === 1 ? taskNames : formatCount(recovery.tasks.length, "task"),
     ),
     createSpan("phases", segments),
-    formatMillis(recovery.totalMillis) + (recovery.running_after_ms === null ? " so far" : ""),
+    formatMillis(recovery.totalMillis) + (recovery.committed_after_ms === null ? " so far" : ""),
   );
 }

@@ -66,7 +66,7 @@ function describeLag({ job, task_map: taskMap }) {
 
 function getInterval(recovery, nowMillis) {
   const startMillis = Date.parse(recovery.started_at);
-  const durationMillis = recovery.running_after_ms;
+  const durationMillis = recovery.committed_after_ms;
   return { startMillis, endMillis: durationMillis === null ? nowMillis : startMillis + durationMillis };
 }
 

@@ -34,6 +34,26 @@ class RecoveryListTest {
   }
 
   @Test
+  void recoveryOfASinkEndsOnlyWithItsCommits() {
+    var commits = job.holdKafkaRequests(job.sink, "commit");
+    job.restartTasks(job.sink);
+    job.runWithLoad(5 * SECOND);
+
+    assertThat(listRecoveries())
+        .singleElement()
+        .matches(recovery -> recovery.runningAfterMillis() != Recovery.INCOMPLETE)
+        .matches(recovery -> recovery.committedAfterMillis() == Recovery.INCOMPLETE);
+
+    commits.releaseItems();
+    job.runWithLoad(3 * SECOND);
+
+    assertThat(listRecoveries())
+        .singleElement()
+        .matches(recovery -> recovery.committedAfterMillis() > 5000);
+    job.assertConverges();
+  }
+
+  @Test
   void plannedMovesDoNotEvictAFailure() {
     job.restartTasks(job.owner);
     for (int moveIndex = 0; moveIndex < 105; moveIndex++) {

@@ -66,7 +66,7 @@ class DashboardIT {
 
       BROWSER.waitForText("#map-cards .task.critical", "^1$");
       BROWSER.waitForText("#recoveries tr", "task restart .* aggregate-sellers-1 [0-9.]+ m?s$");
-      assertThat(BROWSER.listTexts("#recoveries tr:first-child .phases > *")).hasSize(4);
+      assertThat(BROWSER.listTexts("#recoveries tr:first-child .phases > *")).hasSize(5);
       assertThat(BROWSER.listTexts("#trends .band")).isNotEmpty();
     }
   }
