@@ -393,6 +393,7 @@ public final class Coordinator {
     if (now >= rounds.getNextRoundNanos()) {
       boolean isTick = rounds.startRound(now, getClusterState().getSessions().size());
       rounds.requestRoundAt(grants.findNextExpiryNanos(membership.getAdmissionNanos(), now));
+      detector.updateRackTimeouts();
       rounds.requestRoundAt(detector.findNextTimeoutNanos());
       runRound(isTick);
       granter.setPermit(createPermit());

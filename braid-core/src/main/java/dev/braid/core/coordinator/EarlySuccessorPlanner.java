@@ -72,6 +72,8 @@ final class EarlySuccessorPlanner {
     nextPlanNanos = now + taskCount * SPACING_PER_TASK_NANOS;
     StateDraft draft = new StateDraft(state);
     draft.revokeSessions(silent);
+    // The tasks of earlier plans count on the workers that are loading them.
+    editDraft(draft);
     placeTasks.accept(draft);
     List<TaskPlacement> nextEpochs = new ArrayList<>();
     for (TaskPlacement next : draft.createChange().tasks()) {

@@ -117,6 +117,63 @@ class SilentWorkerTest {
     assertThat(state.getHeader().lastSessionId()).isEqualTo(20);
   }
 
+  @Test
+  void wholeSilentRackGetsTheShortestTimeoutOfItsWorkers() {
+    TestCluster racks = startWithStarvedWorkersInFirstRack();
+    List.of(8, 12).forEach(index -> racks.workers.get(index).prober.stolenPercent = 60);
+    racks.runFor(1000);
+
+    List.of(0, 4, 8, 12, 16).forEach(index -> racks.workers.get(index).isAlive = false);
+
+    assertThat(racks.awaitRunningJob(5000)).isLessThan(1150);
+    assertThat(racks.listEpochs()).containsOnly(1, 2);
+  }
+
+  @Test
+  void rackOfOnlyStarvedWorkersSurvivesAStallOfAllOfThem() {
+    TestCluster racks = startWithStarvedWorkersInFirstRack();
+    List.of(8, 12, 16).forEach(index -> racks.workers.get(index).prober.stolenPercent = 60);
+    racks.runFor(1000);
+
+    List.of(0, 4, 8, 12, 16).forEach(index -> racks.workers.get(index).pauseProcess(3000));
+    racks.runFor(3500);
+
+    assertThat(racks.getCoordinator().getClusterState().getHeader().lastSessionId()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400, 800})
+  void starvedWorkerKeepsItsTimeoutWhenTheRestOfItsRackStallsBriefly(long delayMillis) {
+    TestCluster racks = startWithStarvedWorkersInFirstRack();
+
+    racks.workers.get(0).pauseProcess(3000);
+    racks.runFor(delayMillis);
+    List.of(4, 8, 12, 16).forEach(index -> racks.workers.get(index).pauseProcess(700));
+    racks.runFor(3500);
+
+    assertThat(racks.getCoordinator().getClusterState().getHeader().lastSessionId()).isEqualTo(20);
+  }
+
+  @Test
+  void earlySuccessorsOfASecondSilentWorkerAvoidThoseOfTheFirst() {
+    TestCluster racks = new TestCluster(1, 3, 20, 4);
+    racks.awaitWorkers();
+    racks.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 4, 72));
+    racks.awaitRunningJob(5000);
+    racks.runFor(12_000);
+
+    racks.workers.get(19).isAlive = false;
+    racks.runFor(450);
+    racks.workers.get(18).isAlive = false;
+    racks.awaitRunningJob(2000);
+
+    assertThat(racks.listTasks())
+        .filteredOn(task -> task.epoch() > 1)
+        .map(TaskStatus::worker)
+        .hasSize(16)
+        .doesNotHaveDuplicates();
+  }
+
   /** The first of four racks has the workers 0, 4, 8, 12 and 16, of which two are starved. */
   private static TestCluster startWithStarvedWorkersInFirstRack() {
     TestCluster racks = new TestCluster(1, 3, 20, 4);

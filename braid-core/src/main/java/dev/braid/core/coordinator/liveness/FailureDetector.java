@@ -8,6 +8,7 @@ import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.TaskPlacement;
 import dev.braid.core.placement.WorkerRegistration;
 import dev.braid.core.placement.WorkerSession;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,6 +43,9 @@ public final class FailureDetector {
 
   /** Among this many workers, a job's start is likely to find one that lacks CPU time. */
   private static final int JOB_START_MIN_WORKER_COUNT = 128;
+
+  /** The workers of a smaller rack can all be silent by coincidence. */
+  private static final int MIN_SILENT_RACK_SIZE = 3;
 
   private final Clock clock;
   private final ControlSettings settings;
@@ -79,6 +83,9 @@ public final class FailureDetector {
 
     /** Until then, neither its silence nor a lapsed lease makes it a suspect. */
     long jobStartEndNanos = Long.MIN_VALUE;
+
+    /** The upper bound of its timeout while its whole rack is silent. */
+    long rackTimeoutNanos = Long.MAX_VALUE;
 
     long peerContactNanos = NO_HEARTBEAT;
     boolean isDisconnected;
@@ -187,6 +194,49 @@ public final class FailureDetector {
             });
   }
 
+  /**
+   * While no worker of a rack is heard, all of them are suspected once the shortest of their
+   * timeouts has passed since the rack's last heartbeat. So one plan places all of their tasks.
+   * Call it before each round. See journal/silent-racks.md.
+   */
+  public void updateRackTimeouts() {
+    long now = clock.getNanos();
+    Map<String, Long> lastHeartbeatNanosByRack = new HashMap<>();
+    for (Liveness liveness : sessions.values()) {
+      liveness.rackTimeoutNanos = Long.MAX_VALUE;
+      lastHeartbeatNanosByRack.merge(
+          liveness.session.getNode().rack(),
+          isObserved(liveness) ? liveness.lastHeartbeatNanos : now,
+          Math::max);
+    }
+    lastHeartbeatNanosByRack
+        .values()
+        .removeIf(lastNanos -> now - lastNanos < settings.heartbeatIntervalNanos());
+    if (lastHeartbeatNanosByRack.isEmpty()) {
+      return;
+    }
+    List<Liveness> workers = new ArrayList<>(sessions.values());
+    revokedByNodeId.values().stream().filter(each -> !each.isSuperseded).forEach(workers::add);
+    groupByRack(workers, lastHeartbeatNanosByRack.keySet())
+        .forEach(
+            (rack, members) ->
+                shareShortestTimeout(members, lastHeartbeatNanosByRack.getOrDefault(rack, now)));
+  }
+
+  /** Applies to the {@code members} that went silent within a lease of {@code lastNanos}. */
+  private void shareShortestTimeout(List<Liveness> members, long lastNanos) {
+    List<Liveness> silent =
+        members.stream()
+            .filter(each -> lastNanos - each.lastHeartbeatNanos < settings.leaseNanos())
+            .toList();
+    if (silent.size() >= MIN_SILENT_RACK_SIZE) {
+      long timeoutNanos =
+          silent.stream().mapToLong(each -> each.timeout.getNanos()).min().orElseThrow();
+      silent.forEach(
+          each -> each.rackTimeoutNanos = timeoutNanos + lastNanos - each.lastHeartbeatNanos);
+    }
+  }
+
   private static Map<String, List<Liveness>> groupByRack(
       Collection<Liveness> workers, Set<String> racks) {
     return workers.stream()
@@ -218,6 +268,7 @@ public final class FailureDetector {
       liveness.stalledNanosAtHeartbeat = stalledNanos;
       liveness.firstHeartbeatNanos = Math.min(liveness.firstHeartbeatNanos, now);
       liveness.lastHeartbeatNanos = now;
+      liveness.rackTimeoutNanos = Long.MAX_VALUE;
       liveness.isDisconnected = false;
       liveness.isSuperseded = false;
     }
@@ -480,7 +531,7 @@ public final class FailureDetector {
         liveness.jobStartEndNanos,
         liveness.lastHeartbeatNanos
             + intervalExtensionNanos
-            + liveness.timeout.getNanos()
+            + Math.min(liveness.timeout.getNanos(), liveness.rackTimeoutNanos)
             + (stalledNanos - liveness.stalledNanosAtHeartbeat));
   }
 
