@@ -183,7 +183,7 @@ final class ClusterLoad {
             ? successor.loop()
             : selectLoop(stage, worker, cost);
     worker.addTask(placement.task(), loop, cost);
-    worker.countRestore(cost);
+    worker.countRestore(stage, cost);
     stage.addToCounts(placement.task(), worker, loop, 1);
     return placement.startNextEpoch(worker.getSessionId(), loop);
   }
@@ -234,7 +234,7 @@ final class ClusterLoad {
     stage.addToCounts(placement.task(), worker, loop, 1);
     boolean hasJustArrived = measured != null && measured.session() != worker.getSessionId();
     if (move != null || hasJustArrived || !placement.isFenced()) {
-      worker.countRestore(cost);
+      worker.countRestore(stage, cost);
     }
   }
 

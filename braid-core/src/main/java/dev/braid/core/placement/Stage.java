@@ -53,6 +53,11 @@ final class Stage {
     return tasks.get(0).task().kind();
   }
 
+  /** Returns false for sources and sinks, which have no rows to load. */
+  boolean hasRows() {
+    return getKind() == TaskKind.AGGREGATE || getKind() == TaskKind.PARTIAL;
+  }
+
   boolean hasGroups() {
     return groupCount > 1;
   }

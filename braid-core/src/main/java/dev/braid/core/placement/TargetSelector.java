@@ -14,6 +14,12 @@ final class TargetSelector {
   /** A worker of mean spare capacity takes this many restores before others are preferred. */
   private static final int RESTORES_PER_WORKER = 2;
 
+  /**
+   * Workers that restore a source or sink leave at most this fraction of all restores to the other
+   * workers, whose downloads then take up to a third longer. See journal/silent-racks.md.
+   */
+  private static final double MAX_RESERVED_FRACTION = 0.25;
+
   /** Downloads that differ by less than this count as equal. */
   private static final long RESTORE_BYTES_STEP = 256L << 20;
 
@@ -67,6 +73,9 @@ final class TargetSelector {
 
   private final double meanTasksPerCapacity;
 
+  /** The part of its share of restores that a worker takes while it restores a source or sink. */
+  private final double reservedShareFactor;
+
   /** In a large cluster, lost owners fill these workers, which then need no planned move. */
   private final List<WorkerLoad> underloadedWorkers;
 
@@ -90,6 +99,13 @@ final class TargetSelector {
       double limit = RESTORES_PER_WORKER * worker.computeSpareCapacity() / meanCapacity;
       restoreLimits[worker.getIndex()] = limit < 1 ? limit : Math.rint(limit);
     }
+    double reservedCapacity =
+        workers.stream()
+            .filter(WorkerLoad::restoresSourceOrSink)
+            .mapToDouble(WorkerLoad::computeSpareCapacity)
+            .sum();
+    reservedShareFactor =
+        Math.max(0, 1 - MAX_RESERVED_FRACTION * meanCapacity * workers.size() / reservedCapacity);
     meanTasksPerCapacity =
         meanTaskCount
             / workers.stream().mapToDouble(WorkerLoad::getCapacity).average().orElseThrow();
@@ -157,6 +173,19 @@ final class TargetSelector {
   }
 
   /**
+   * Returns how many times the worker has reached its restore limit. Many tasks wait for a source
+   * or sink, so its worker takes fewer large downloads, which would use its CPU time.
+   */
+  private double rankByRestores(WorkerLoad worker, Stage stage, TaskCost cost) {
+    double ratio = worker.getRestoreCount() / restoreLimits[worker.getIndex()];
+    boolean isReserved =
+        stage.hasRows()
+            && worker.restoresSourceOrSink()
+            && worker.getRestoreBytes() + cost.stateBytes() >= RESTORE_BYTES_STEP;
+    return Math.floor(isReserved ? ratio / reservedShareFactor : ratio);
+  }
+
+  /**
    * Ranks a worker for an owner, with 0 as the best. The group must not slow the recovery, so it
    * counts only on a worker that has few tasks or restores nothing else.
    */
@@ -210,8 +239,7 @@ final class TargetSelector {
           !isPartial
               ? 0
               : load.isLargeCluster() && !isIdle(worker) ? Double.MAX_VALUE : rackDensity;
-      criteria[3] =
-          Math.floor(worker.getRestoreCount() / restoreLimits[index]) + (isAvoided(worker) ? 1 : 0);
+      criteria[3] = rankByRestores(worker, stage, cost) + (isAvoided(worker) ? 1 : 0);
       criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
       criteria[5] = rankByGroup(worker, stage, task);
       criteria[6] = slowness;

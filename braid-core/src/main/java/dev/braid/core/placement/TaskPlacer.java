@@ -39,7 +39,7 @@ public final class TaskPlacer {
             .thenComparingLong(task -> -task.cost().stateBytes());
 
     boolean hasRows() {
-      return stage.getKind() == TaskKind.AGGREGATE || stage.getKind() == TaskKind.PARTIAL;
+      return stage.hasRows();
     }
   }
 
@@ -84,6 +84,7 @@ public final class TaskPlacer {
     }
     restoredTasks.sort(
         Comparator.comparing((SelectedTask task) -> task.stage().getKind() != TaskKind.SOURCE)
+            .thenComparing(SelectedTask::hasRows)
             .thenComparing(SelectedTask.HEAVIEST_FIRST));
     restoredTasks.forEach(task -> assignByLoad(task, Cause.REMOVAL).ifPresent(placements::add));
     countedTasks.forEach((stage, tasks) -> placements.addAll(assignByCounts(stage, tasks)));
@@ -159,9 +160,7 @@ public final class TaskPlacer {
     Stage stage = task.stage();
     TargetSelector selector =
         selectorsByKind.computeIfAbsent(
-            load.isPooled(stage) || stage.getKind() == TaskKind.SOURCE
-                ? stage.getKind()
-                : TaskKind.AGGREGATE,
+            stage.hasRows() ? TaskKind.AGGREGATE : stage.getKind(),
             kind ->
                 new TargetSelector(
                     load,

@@ -31,6 +31,7 @@ final class WorkerLoad {
   private int restoreCount;
   private long restoreBytes;
   private boolean hostsSource;
+  private boolean restoresSourceOrSink;
 
   /** {@code speed} is relative to the median worker. The utilization starts without any task. */
   WorkerLoad(
@@ -101,6 +102,10 @@ final class WorkerLoad {
     return restoreBytes;
   }
 
+  boolean restoresSourceOrSink() {
+    return restoresSourceOrSink;
+  }
+
   boolean isContended() {
     return isContended;
   }
@@ -165,7 +170,8 @@ final class WorkerLoad {
     updateLoad(loop, cost, -1);
   }
 
-  void countRestore(TaskCost cost) {
+  void countRestore(Stage stage, TaskCost cost) {
+    restoresSourceOrSink |= !stage.hasRows();
     restoreCount++;
     restoreBytes += cost.stateBytes();
   }

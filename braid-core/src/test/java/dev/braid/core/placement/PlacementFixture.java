@@ -46,6 +46,7 @@ abstract class PlacementFixture {
           sessionId -> newSessionIds.contains(sessionId) ? 0 : Long.MAX_VALUE);
   ClusterState state = ClusterState.EMPTY;
   int sinkTaskCount = 4;
+  long ownerStateBytes;
 
   /** Moves tasks to the session until it has its share, and returns them. */
   List<TaskId> rebalanceTasks(int sessionId) {
@@ -106,7 +107,7 @@ abstract class PlacementFixture {
                         task.loop(),
                         getCores.applyAsDouble(task),
                         getCores.applyAsDouble(task),
-                        0))
+                        task.task().kind() == TaskKind.AGGREGATE ? ownerStateBytes : 0))
             .toList();
     loads.recordMeasurement(
         sessionId,

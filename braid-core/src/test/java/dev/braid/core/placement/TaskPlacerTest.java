@@ -9,11 +9,13 @@ import dev.braid.core.load.TaskLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskPlacerTest extends PlacementFixture {
   @Test
@@ -268,6 +270,33 @@ class TaskPlacerTest extends PlacementFixture {
         .allMatch(session -> (int) session <= 24);
   }
 
+  @ParameterizedTest
+  @CsvSource({"60, 16, 600, 0, 8", "24, 16, 240, 2, 10", "12, 8, 120, 4, 10"})
+  void lostOwnersAvoidTheWorkersOfLostSourcesAndSinks(
+      int workerCount, int sourceCount, int aggregateCount, long maxSharedCount, long maxCount) {
+    startMeasuredJob(workerCount, sourceCount, aggregateCount);
+
+    revokeAndPlace(session -> session.getNode().rack().equals("rack-0"));
+
+    assertThat(countOwnersBesideLostSourcesAndSinks())
+        .isNotEmpty()
+        .allMatch(count -> count <= maxSharedCount);
+    assertThat(countRestores().values()).allMatch(count -> count <= maxCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSourceAndManyOwnersStayApartWhenTheirRackIsRevokedInTwoWrites(boolean isSourceFirst) {
+    startMeasuredJob(60, 16, 600);
+    int sourceSessionId = findSource(1).session();
+    Predicate<WorkerSession> isInRack = session -> session.getNode().rack().equals("rack-0");
+
+    revokeAndPlace(isInRack.and(session -> isSourceFirst == (session.id() == sourceSessionId)));
+    revokeAndPlace(isInRack.and(session -> !session.isRevoked()));
+
+    assertThat(countOwnersBesideLostSourcesAndSinks()).isNotEmpty().containsOnly(0L);
+  }
+
   @Test
   void fasterWorkerGetsMoreTasksOfANewJobButNoiseDoesNot() {
     addWorkers(3, 1, 2);
@@ -330,6 +359,30 @@ class TaskPlacerTest extends PlacementFixture {
 
     loads.recordContention(3);
     assertThat(createPlacer().relieveWorker(1, task -> true, 4)).isEmpty();
+  }
+
+  private void startMeasuredJob(int workerCount, int sourceCount, int aggregateCount) {
+    ownerStateBytes = 750L << 20;
+    addWorkers(workerCount, 4, 2);
+    addJob(sourceCount, aggregateCount);
+    IntStream.rangeClosed(1, workerCount).forEach(id -> reportLoad(id, SPEED, task -> 0.01));
+  }
+
+  /** Returns for each restarted source and sink how many owners its worker restores. */
+  private List<Long> countOwnersBesideLostSourcesAndSinks() {
+    List<TaskPlacement> restarted =
+        state.listPlacements().stream().filter(task -> task.epoch() > 1).toList();
+    return restarted.stream()
+        .filter(task -> usesKafka(task.task()))
+        .map(
+            task ->
+                restarted.stream()
+                    .filter(
+                        other ->
+                            other.session() == task.session()
+                                && other.task().kind() == TaskKind.AGGREGATE)
+                    .count())
+        .toList();
   }
 
   /** The sessions from 241 to 272 are large, and have two sources and two sink tasks each. */
