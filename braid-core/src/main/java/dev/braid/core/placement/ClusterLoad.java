@@ -1,6 +1,7 @@
 package dev.braid.core.placement;
 
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.load.LoadMeasurement;
@@ -8,6 +9,7 @@ import dev.braid.core.load.TaskLoad;
 import dev.braid.core.routing.KeyRouter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +32,7 @@ final class ClusterLoad {
 
   private static final int RAMP_STEP_COUNT = 4;
 
+  private final ClusterState state;
   private final LoadTable table;
   private final Int2ObjectLinkedOpenHashMap<WorkerLoad> workers =
       new Int2ObjectLinkedOpenHashMap<>();
@@ -40,6 +43,7 @@ final class ClusterLoad {
   private final @Nullable SourcePool sourcePool;
 
   ClusterLoad(ClusterState state, List<WorkerSession> candidates, LoadTable table) {
+    this.state = state;
     this.table = table;
     table.updateMedianSpeed();
     List<String> racks =
@@ -126,6 +130,36 @@ final class ClusterLoad {
     return isLost || stage.getKind() == TaskKind.SINK
         ? sourcePool.getLostSourceTargets()
         : sourcePool.getNewSourceTargets();
+  }
+
+  /**
+   * Returns the indexes of the racks that {@code task} should avoid. A sink that is lost with one
+   * of its owners reads its topic back to that owner's checkpoint. Only a large cluster keeps those
+   * owners in few racks.
+   */
+  BitSet findAvoidedRacks(TaskPlacement task) {
+    BitSet rackIndexes = new BitSet();
+    if (!isLargeCluster() || task.task().kind() != TaskKind.SINK) {
+      return rackIndexes;
+    }
+    JobTopology job = Objects.requireNonNull(state.findJob(task.jobId())).getTopology();
+    int sink = task.task().stage();
+    TaskId firstOwner = new TaskId(TaskKind.AGGREGATE, job.plan().sinks().get(sink).view(), 0);
+    for (Stage stage : stages) {
+      TaskPlacement first = stage.getTasks().get(0);
+      if (first.jobId() == task.jobId() && first.task().equals(firstOwner)) {
+        ResultTopic topic = job.results().get(sink);
+        int groupCount = new KeyRouter(job).countOwnerGroups(sink);
+        IntStream.iterate(
+                task.task().index(),
+                partition -> partition < topic.startOffsets().size(),
+                partition -> partition + topic.taskCount())
+            .map(partition -> partition % groupCount)
+            .distinct()
+            .forEach(group -> stage.collectRacks(group, groupCount, rackIndexes));
+      }
+    }
+    return rackIndexes;
   }
 
   TaskCost getCost(TaskPlacement placement) {

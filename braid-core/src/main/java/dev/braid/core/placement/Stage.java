@@ -2,8 +2,10 @@ package dev.braid.core.placement;
 
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +16,10 @@ final class Stage {
   private final int groupCount;
   private final int[] countsByRack;
   private final int[] countsByWorker;
+
+  /** By task index, the rack index of the task's candidate, or -1. */
+  private final IntArrayList rackIndexesByTask = new IntArrayList();
+
   private final Long2IntOpenHashMap countsByLoop = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap countsByGroup = new Long2IntOpenHashMap();
 
@@ -79,11 +85,24 @@ final class Stage {
     return hasGroups() ? countsByGroup.get(packKey(worker, task.index() % groupCount)) : 0;
   }
 
+  /** Sets the racks of the tasks whose index is {@code remainder} modulo {@code modulus}. */
+  void collectRacks(int remainder, int modulus, BitSet rackIndexes) {
+    for (int index = remainder; index < rackIndexesByTask.size(); index += modulus) {
+      if (rackIndexesByTask.getInt(index) >= 0) {
+        rackIndexes.set(rackIndexesByTask.getInt(index));
+      }
+    }
+  }
+
   double computeTasksPerCapacity(WorkerLoad worker) {
     return countTasks(worker) / worker.getCapacity();
   }
 
   void addToCounts(TaskId task, WorkerLoad worker, int loop, int increment) {
+    while (rackIndexesByTask.size() <= task.index()) {
+      rackIndexesByTask.add(-1);
+    }
+    rackIndexesByTask.set(task.index(), increment > 0 ? worker.getRackIndex() : -1);
     countsByRack[worker.getRackIndex()] += increment;
     countsByWorker[worker.getIndex()] += increment;
     countsByLoop.addTo(packKey(worker, loop), increment);

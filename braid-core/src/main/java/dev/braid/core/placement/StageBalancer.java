@@ -1,5 +1,7 @@
 package dev.braid.core.placement;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,11 +47,26 @@ final class StageBalancer {
   }
 
   TaskPlacement assignTask(TaskPlacement unassigned) {
-    Queue<WorkerLoad> rack = racks.remove();
+    Queue<WorkerLoad> rack = removeBestRack(load.findAvoidedRacks(unassigned));
     WorkerLoad worker = rack.remove();
     TaskPlacement placement = load.assignTask(stage, unassigned, worker);
     rack.add(worker);
     racks.add(rack);
     return placement;
+  }
+
+  /** Skips {@code avoidedRacks} if another rack has a worker with as few tasks of the stage. */
+  private Queue<WorkerLoad> removeBestRack(BitSet avoidedRacks) {
+    double minDensity = stage.computeTasksPerCapacity(racks.element().element());
+    List<Queue<WorkerLoad>> skippedRacks = new ArrayList<>();
+    while (!racks.isEmpty() && avoidedRacks.get(racks.element().element().getRackIndex())) {
+      skippedRacks.add(racks.remove());
+    }
+    Queue<WorkerLoad> best =
+        racks.isEmpty() || stage.computeTasksPerCapacity(racks.element().element()) > minDensity
+            ? skippedRacks.remove(0)
+            : racks.remove();
+    racks.addAll(skippedRacks);
+    return best;
   }
 }

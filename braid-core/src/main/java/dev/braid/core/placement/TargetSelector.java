@@ -3,6 +3,7 @@ package dev.braid.core.placement;
 import dev.braid.core.job.TaskKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -206,6 +207,7 @@ final class TargetSelector {
     boolean isPartial = stage.getKind() == TaskKind.PARTIAL;
     boolean isAwaitedSource = stage.getKind() == TaskKind.SOURCE && !cost.equals(TaskCost.UNKNOWN);
     boolean needsHeadroom = cause == Cause.OVERLOAD && cost.loopCores() < MIN_HOT_TASK_CORES;
+    BitSet avoidedRacks = load.findAvoidedRacks(task);
     double[] criteria = new double[CRITERION_COUNT];
     double[] bestCriteria = new double[CRITERION_COUNT];
     WorkerLoad best = null;
@@ -241,7 +243,8 @@ final class TargetSelector {
               : load.isLargeCluster() && !isIdle(worker) ? Double.MAX_VALUE : rackDensity;
       criteria[3] = rankByRestores(worker, stage, cost) + (isAvoided(worker) ? 1 : 0);
       criteria[4] = Math.floor((double) worker.getRestoreBytes() / RESTORE_BYTES_STEP);
-      criteria[5] = rankByGroup(worker, stage, task);
+      criteria[5] =
+          rankByGroup(worker, stage, task) + (avoidedRacks.get(worker.getRackIndex()) ? 1 : 0);
       criteria[6] = slowness;
       criteria[7] = stageDensity;
       criteria[8] = rackDensity;

@@ -9,6 +9,7 @@ import dev.braid.core.load.TaskLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -197,6 +198,25 @@ class TaskPlacerTest extends PlacementFixture {
     assertThat(countWorkerAndSinkPairs()).isLessThan(pairCount + lostCount / 4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"300, 20, 2400, 32", "2000, 133, 19500, 250"})
+  void sinksOfALargeClusterStartAndRecoverOutsideTheRacksOfTheirOwners(
+      int workerCount, int rackCount, int aggregateCount, int sinkTaskCount) {
+    this.sinkTaskCount = sinkTaskCount;
+    addWorkers(workerCount, rackCount, 2);
+    addJob(64, aggregateCount);
+    assertThat(listSinksInARackOfTheirOwners()).isEmpty();
+
+    StateDraft draft = new StateDraft(state);
+    state.listPlacements().stream()
+        .filter(task -> task.task().kind() == TaskKind.SINK && task.task().index() < 32)
+        .forEach(task -> draft.putTask(task.unassignStopped()));
+    state = draft.getState();
+    placeTasks();
+
+    assertThat(listSinksInARackOfTheirOwners()).isEmpty();
+  }
+
   @Test
   void workerOfALargeClusterIsRelievedOfItsOwnLoadButNotOfItsWaitForACore() {
     startMixedCluster();
@@ -382,6 +402,20 @@ class TaskPlacerTest extends PlacementFixture {
                             other.session() == task.session()
                                 && other.task().kind() == TaskKind.AGGREGATE)
                     .count())
+        .toList();
+  }
+
+  private List<TaskPlacement> listSinksInARackOfTheirOwners() {
+    Function<TaskPlacement, List<Object>> getGroupAndRack =
+        task -> List.of(task.task().stage(), task.task().index() % sinkTaskCount, getRack(task));
+    Set<List<Object>> ownerGroupsAndRacks =
+        state.listPlacements().stream()
+            .filter(task -> task.task().kind() == TaskKind.AGGREGATE)
+            .map(getGroupAndRack)
+            .collect(Collectors.toSet());
+    return state.listPlacements().stream()
+        .filter(task -> task.task().kind() == TaskKind.SINK)
+        .filter(task -> ownerGroupsAndRacks.contains(getGroupAndRack.apply(task)))
         .toList();
   }
 
