@@ -45,6 +45,7 @@ final class SessionHealth {
   private long arrivalNanos;
   private long steadySinceNanos;
   private long lastStarvedNanos = -UNSTABLE_NANOS;
+  private long stolenTimeEndNanos = Long.MIN_VALUE;
   private long lastGapNanos = -UNSTABLE_NANOS;
   private long lastHealingNanos = -UNSTABLE_NANOS;
 
@@ -74,6 +75,9 @@ final class SessionHealth {
     }
     health = heartbeat.health();
     recordPeaks(nowNanos);
+    if (health.stolenPercent() >= WorkerHealth.CONTENDED_STOLEN_PERCENT) {
+      stolenTimeEndNanos = nowNanos + PEAK_PERIOD_NANOS;
+    }
     if (health.isStarved(WorkerThread.KAFKA)) {
       lastStarvedNanos = nowNanos;
     }
@@ -88,6 +92,11 @@ final class SessionHealth {
   int getPeak(Symptom symptom) {
     int index = SYMPTOMS.indexOf(symptom);
     return Math.max(peaks[index], previousPeaks[index]);
+  }
+
+  /** Returns whether the worker was contended through stolen time in the last peak period. */
+  boolean hasRecentStolenTime() {
+    return arrivalNanos < stolenTimeEndNanos;
   }
 
   boolean isRecent(long nowNanos) {
@@ -128,7 +137,10 @@ final class SessionHealth {
    * Returns how many signs there are that a silent link is this worker's fault, and not its peer's.
    */
   int countFaultSigns(long nowNanos) {
-    return (Symptom.isAnyPresent(health) ? 1 : 0)
+    return (Symptom.isAnyPresent(health)
+                || health.stolenPercent() >= WorkerHealth.STARVED_STOLEN_PERCENT
+            ? 1
+            : 0)
         + (nowNanos - lastHealingNanos < UNSTABLE_NANOS ? 1 : 0)
         + (nowNanos - lastGapNanos < UNSTABLE_NANOS ? 1 : 0);
   }

@@ -5,15 +5,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** A measurement by which a worker can be slow. */
+/** A measured delay by which a worker can be slow. Stolen time that delays nothing is none. */
 enum Symptom {
   ROUND_TRIP(100, 500, 2250, "its round trips to other workers take %d ms"),
-  THREAD_LAG(500, 500, 3000, "work waits %d ms for its threads"),
-  STOLEN_TIME(
-      WorkerHealth.STARVED_STOLEN_PERCENT,
-      WorkerHealth.STARVED_STOLEN_PERCENT,
-      6000,
-      "%d%% of its CPU time is stolen");
+  THREAD_LAG(500, 500, 3000, "work waits %d ms for its threads");
 
   private static final int MIN_MEDIAN_MULTIPLE = 4;
 
@@ -32,9 +27,9 @@ enum Symptom {
   private static final int LARGE_CLUSTER_WORKER_COUNT = 128;
 
   /**
-   * A relief stops every key of the worker for a second or more. In a large cluster, a worker that
-   * lacks CPU time must therefore delay its keys by this much, throughout {@link
-   * #CONTENDED_CONFIRMATION_MILLIS}. See journal/stolen-time.md.
+   * A relief stops every key of the worker for a second or more. A worker with stolen time must
+   * therefore delay its keys by this much. In a large cluster, so must any worker that lacks CPU
+   * time, throughout {@link #CONTENDED_CONFIRMATION_MILLIS}. See journal/stolen-time.md.
    */
   private static final int CONTENDED_THRESHOLD_MILLIS = 1000;
 
@@ -67,9 +62,6 @@ enum Symptom {
    * be far above the recent peaks of nearly all workers.
    */
   List<SessionHealth> listOutliers(Collection<SessionHealth> sessions) {
-    if (this == STOLEN_TIME && sessions.size() >= LARGE_CLUSTER_WORKER_COUNT) {
-      return List.of();
-    }
     int median = computeMedian(sessions);
     if (this == THREAD_LAG && median > MAX_MEDIAN_LAG_MILLIS) {
       return List.of();
@@ -98,7 +90,8 @@ enum Symptom {
                     >= (session.getHealth().isSaturated() ? saturatedLimit : unsaturatedLimit))
         .filter(
             session ->
-                !isContendedInLargeCluster(session, sessions.size())
+                !(session.hasRecentStolenTime()
+                        || isContendedInLargeCluster(session, sessions.size()))
                     || getValue(session.getHealth()) >= CONTENDED_THRESHOLD_MILLIS)
         .toList();
   }
@@ -127,7 +120,7 @@ enum Symptom {
   private static boolean isContendedInLargeCluster(SessionHealth session, int workerCount) {
     return workerCount >= LARGE_CLUSTER_WORKER_COUNT
         && (session.getHealth().isSaturated()
-            || session.getPeak(STOLEN_TIME) >= WorkerHealth.CONTENDED_STOLEN_PERCENT
+            || session.hasRecentStolenTime()
             || session.getPeak(THREAD_LAG) >= THREAD_LAG.threshold);
   }
 
@@ -139,7 +132,6 @@ enum Symptom {
     return switch (this) {
       case ROUND_TRIP -> health.roundTripMillis();
       case THREAD_LAG -> health.getMaxLagMillis();
-      case STOLEN_TIME -> health.stolenPercent();
     };
   }
 }

@@ -24,7 +24,7 @@ class ImpairedWorkerTest extends PartialFailureFixture {
   @Test
   void tasksLeaveManySlowWorkers() {
     List<TestWorker> group = workers.subList(0, 12);
-    group.forEach(worker -> worker.prober.stolenPercent = 70);
+    group.forEach(worker -> worker.prober.lagMillis.put(WorkerThread.TASKS, 3000L));
     cluster.runFor(20_000);
 
     expectTasksToStay(MANY_WORKERS_ISSUE, group);

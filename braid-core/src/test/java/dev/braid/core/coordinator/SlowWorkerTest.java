@@ -72,7 +72,10 @@ class SlowWorkerTest extends PartialFailureFixture {
     switch (cause) {
       case "network" -> worker.prober.delayMillis = 200;
       case "threads" -> starveWorker(worker);
-      default -> worker.prober.stolenPercent = 70;
+      default -> {
+        worker.prober.stolenPercent = 70;
+        worker.prober.lagMillis.put(WorkerThread.TASKS, 1200L);
+      }
     }
 
     waitUntilTasksLeave(List.of(worker), 12_000);
@@ -81,6 +84,28 @@ class SlowWorkerTest extends PartialFailureFixture {
     cluster.killProcess(workers.get(0));
     cluster.awaitRunningJob(2000);
     assertThat(worker.epochs).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 110})
+  void stolenTimeMovesNoTaskThatIsOnTime(long delayMillis) {
+    TestProber prober = workers.get(3).prober;
+    prober.stolenPercent = 70;
+    prober.delayMillis = delayMillis;
+
+    cluster.runFor(60_000);
+
+    assertNothingHasMoved();
+  }
+
+  @Test
+  void workersWithStolenTimeDoNotPreventTheReliefOfASlowOne() {
+    workers.subList(1, 13).forEach(worker -> worker.prober.stolenPercent = 70);
+    starveWorker(workers.get(0));
+
+    waitUntilTasksLeave(workers.subList(0, 1), 12_000);
+
+    assertThat(listRevokedWorkers()).isEmpty();
   }
 
   @Test
