@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One coordinator's opinion of the workers that send heartbeats, but may be unable to run tasks. It
@@ -69,6 +70,11 @@ final class HealthTracker {
       // The tasks would have no better worker to go to.
       verdict = new HealthStatus();
     }
+  }
+
+  /** Returns null before the session's first heartbeat, and once the session has ended. */
+  @Nullable SessionHealth findSession(int sessionId) {
+    return sessions.get(sessionId);
   }
 
   /** Returns the sessions to revoke now, each with its cause. */

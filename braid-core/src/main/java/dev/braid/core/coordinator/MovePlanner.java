@@ -27,9 +27,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans moves off impaired, draining and overloaded workers and onto new ones, and standbys. A move
@@ -74,6 +76,7 @@ final class MovePlanner {
   private final MoveTracker moves;
   private final AddedSinkPlanner addedSinks;
   private final OverloadPlanner overloads;
+  private final SlowSourcePlanner slowSources;
   private final long delayNanos;
   private final SettlingTimer membershipTimer;
   private final SettlingTimer revocationTimer;
@@ -143,6 +146,7 @@ final class MovePlanner {
       ReportTable reports,
       PreloadTable preloads,
       LoadTable loads,
+      IntFunction<@Nullable SessionHealth> findHealth,
       IntPredicate isExiting) {
     this.clock = clock;
     this.settings = settings;
@@ -153,6 +157,7 @@ final class MovePlanner {
     moves = new MoveTracker(clock, detector, preloads, loads);
     addedSinks = new AddedSinkPlanner(reports);
     overloads = new OverloadPlanner(clock, loads);
+    slowSources = new SlowSourcePlanner(clock, reports, loads, findHealth);
     delayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rebalanceDelayMillis());
     membershipTimer = new SettlingTimer(clock, delayNanos);
     revocationTimer = new SettlingTimer(clock, delayNanos);
@@ -165,6 +170,7 @@ final class MovePlanner {
     if (hasRevocation) {
       recordChurn(previous, current);
       revocationTimer.recordEvent();
+      slowSources.handleRevocation();
       recordFormerWorkers(previous, current, change);
     }
     if (hasRevocation
@@ -209,6 +215,9 @@ final class MovePlanner {
             .filter(session -> !impairedSessionIds.contains(session.id()))
             .toList();
     moves.advanceMoves(draft, dependencies, impairedSessionIds, candidates);
+    if (draft.isEmpty() && settings.hasRebalancing()) {
+      slowSources.editDraft(draft, candidates, dependencies);
+    }
     if (draft.isEmpty()) {
       addedSinks.planHandovers(draft, jobs, dependencies);
     }

@@ -68,7 +68,14 @@ final class Planner {
     tasks = new TaskPlanner(clock, settings, detector, health, reports, loads);
     moves =
         new MovePlanner(
-            clock, coordinatorSettings, detector, reports, preloads, loads, shutdown::isExiting);
+            clock,
+            coordinatorSettings,
+            detector,
+            reports,
+            preloads,
+            loads,
+            health::findSession,
+            shutdown::isExiting);
     cancellations = new CancelPlanner(reports, deletionChecks);
     crashes = new CrashPlanner(clock, detector);
     earlySuccessors = new EarlySuccessorPlanner(clock, settings, detector);

@@ -1,16 +1,20 @@
 package dev.braid.core.coordinator;
 
 import dev.braid.core.health.WorkerHealth;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** A measured delay by which a worker can be slow. Stolen time that delays nothing is none. */
 enum Symptom {
-  ROUND_TRIP(100, 500, 2250, "its round trips to other workers take %d ms"),
-  THREAD_LAG(500, 500, 3000, "work waits %d ms for its threads");
+  ROUND_TRIP(100, 500, 2250, 150, 1000, "its round trips to other workers take %d ms"),
+  THREAD_LAG(500, 500, 3000, 400, 4500, "work waits %d ms for its threads");
 
   private static final int MIN_MEDIAN_MULTIPLE = 4;
+
+  /** A burst raises the peaks of most workers with sources, and ends on one after another. */
+  private static final int MIN_SOURCE_PEAK_MULTIPLE = 2;
 
   /** On a shared processor all threads wait, and those with the most work wait longest. */
   private static final int MAX_MEDIAN_LAG_MILLIS = 100;
@@ -38,9 +42,22 @@ enum Symptom {
   private final int threshold;
   private final int saturatedThreshold;
   private final int confirmationMillis;
+
+  /** The threshold and the confirmation time for {@link SlowSourcePlanner}. */
+  private final int sourceThreshold;
+
+  private final int sourceConfirmationMillis;
   private final String description;
 
-  Symptom(int threshold, int saturatedThreshold, int confirmationMillis, String description) {
+  Symptom(
+      int threshold,
+      int saturatedThreshold,
+      int confirmationMillis,
+      int sourceThreshold,
+      int sourceConfirmationMillis,
+      String description) {
+    this.sourceThreshold = sourceThreshold;
+    this.sourceConfirmationMillis = sourceConfirmationMillis;
     this.saturatedThreshold = saturatedThreshold;
     this.threshold = threshold;
     this.confirmationMillis = confirmationMillis;
@@ -54,6 +71,28 @@ enum Symptom {
       }
     }
     return false;
+  }
+
+  static boolean delaysSources(WorkerHealth health) {
+    return Arrays.stream(values())
+        .anyMatch(symptom -> symptom.getValue(health) >= symptom.sourceThreshold);
+  }
+
+  /** Returns whether {@link #listOutliers} raises the thresholds to spare the worker's owners. */
+  static boolean keepsOwnersLonger(SessionHealth session, int workerCount) {
+    return workerCount >= LARGE_CLUSTER_WORKER_COUNT || session.hasRecentStolenTime();
+  }
+
+  /** Returns the value from which one of {@code peers}, which have sources, is an outlier. */
+  long computeSourceLimit(Collection<SessionHealth> peers) {
+    int[] peaks = peers.stream().mapToInt(session -> session.getPeak(this)).sorted().toArray();
+    return Math.max(
+        Math.max(sourceThreshold, (long) MIN_MEDIAN_MULTIPLE * computeMedian(peers)),
+        (long) MIN_SOURCE_PEAK_MULTIPLE * peaks[(peaks.length - 1) / 2]);
+  }
+
+  long getSourceConfirmationNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(sourceConfirmationMillis);
   }
 
   /**

@@ -100,6 +100,13 @@ public final class StateDraft {
     }
   }
 
+  /** Lets rebalancing give an active session its share again, unless it is draining. */
+  public void requestShare(WorkerSession session) {
+    if (session.mode() == WorkerSession.Mode.NORMAL) {
+      setMode(session, WorkerSession.Mode.NEEDS_SHARE);
+    }
+  }
+
   /** Marks an active session as draining, and cancels the moves to it. */
   public void drainSession(WorkerSession session) {
     cancelSuccessors(Set.of(session.id()));

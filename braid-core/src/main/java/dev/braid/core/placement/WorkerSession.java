@@ -13,7 +13,7 @@ public record WorkerSession(int id, WorkerRegistration registration, boolean isR
   /** How placement treats the session. The order is part of the stored format. */
   public enum Mode {
     NORMAL,
-    /** It joined while a job ran, and rebalancing has not given it its share yet. */
+    /** It joined while a job ran or gave up its sources, and has not got its share since. */
     NEEDS_SHARE,
     /** Its tasks move away, and it gets no others. */
     DRAINING

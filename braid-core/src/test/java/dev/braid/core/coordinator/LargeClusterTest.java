@@ -104,7 +104,7 @@ class LargeClusterTest {
     cluster.awaitWorkers();
     cluster.submitJob(TestCluster.createSubmission(TestCluster.JOB_NAME, 32, WORKER_COUNT));
     cluster.awaitRunningJob(10_000);
-    TestWorker worker = cluster.workers.get(0);
+    TestWorker worker = findOwnersWorker(0);
     worker.prober.delayMillis = 240;
     cluster.assertHoldsFor(12_000, () -> !worker.epochs.isEmpty());
 
