@@ -161,9 +161,12 @@ final class StubCluster implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** Kills the first source worker, and returns its id. */
+  /**
+   * Kills the last source worker, and returns its id. The first may have been slowed and emptied.
+   */
   String killSourceWorker() {
-    ClusterProcess worker = listProcesses(Role.SOURCE_WORKER).get(0);
+    List<ClusterProcess> workers = listProcesses(Role.SOURCE_WORKER);
+    ClusterProcess worker = workers.get(workers.size() - 1);
     processes.remove(worker);
     worker.process().destroyForcibly();
     return worker.id();
