@@ -45,6 +45,9 @@ final class SlowSourcePlanner {
   /** The subscriptions and the replay of a new source, or of a recovery, delay a worker. */
   private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A longer recovery waits for something else than the sources, such as the object store. */
+  private static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** A task above this utilization has a backlog or a hot partition, which would move with it. */
   private static final int MAX_TASK_PERCENT = 50;
 
@@ -77,6 +80,7 @@ final class SlowSourcePlanner {
   private final Map<Integer, Peer> peersBySession = new TreeMap<>();
   private final Map<Integer, Long> exclusionEndNanosBySession = new HashMap<>();
   private final List<Move> recentMoves = new ArrayList<>();
+  private long recoveryEndNanos = Long.MIN_VALUE;
 
   SlowSourcePlanner(
       Clock clock,
@@ -91,6 +95,7 @@ final class SlowSourcePlanner {
 
   /** Keeps the sources in place while the lost tasks replay their output buffers. */
   void handleRevocation() {
+    recoveryEndNanos = clock.getNanos() + MAX_RECOVERY_NANOS;
     peersBySession.values().forEach(peer -> peer.settledNanos = clock.getNanos() + SETTLING_NANOS);
   }
 
@@ -181,11 +186,17 @@ final class SlowSourcePlanner {
     return (long) recentMoves.size() * TASKS_PER_MOVE < taskCount;
   }
 
-  /** In a large cluster, only a worker with a source is connected to all receivers. */
+  /**
+   * A peer has compiled the code of a source, and is connected to all receivers. Without a source
+   * pool no emptied worker gets its sources back, so all workers count once the peers are few.
+   */
   private List<WorkerSession> listTargets(ClusterState state, List<WorkerSession> candidates) {
-    boolean hasSourcePool = Rebalancer.isPaced(state);
+    int sourceCount = peersBySession.values().stream().mapToInt(peer -> peer.sourceCount).sum();
+    boolean needsPeer =
+        Rebalancer.isPaced(state)
+            || 2 * peersBySession.size() > Math.min(sourceCount, candidates.size());
     return candidates.stream()
-        .filter(session -> !hasSourcePool || peersBySession.containsKey(session.id()))
+        .filter(session -> !needsPeer || peersBySession.containsKey(session.id()))
         .filter(session -> !exclusionEndNanosBySession.containsKey(session.id()))
         .filter(session -> isOnTime(findHealth.apply(session.id())))
         .toList();
@@ -207,7 +218,9 @@ final class SlowSourcePlanner {
     long nowNanos = clock.getNanos();
     // An attempt reads all placements, so one that moves nothing is not repeated at once.
     Objects.requireNonNull(peersBySession.get(origin.id())).outlierSinceNanos.clear();
-    if (2 * targets.size() < peersBySession.size()) {
+    if (2 * targets.size() < peersBySession.size()
+        || (nowNanos < recoveryEndNanos
+            && state.listPlacements().stream().anyMatch(dependencies::isRecoveringState))) {
       return;
     }
     List<TaskPlacement> nextEpochs =

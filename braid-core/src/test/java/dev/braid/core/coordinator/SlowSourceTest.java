@@ -6,12 +6,9 @@ import dev.braid.core.health.WorkerThread;
 import dev.braid.core.job.TaskKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Sources on a worker that is slow but alive. Times are simulated. */
 class SlowSourceTest {
-  private static final Logger LOG = LoggerFactory.getLogger(SlowSourceTest.class);
   private static final int LARGE_WORKER_COUNT = 256;
   private static final long DELAY_MILLIS = 200;
 
@@ -22,9 +19,8 @@ class SlowSourceTest {
     List<TestWorker> slowWorkers = peers.subList(0, 4);
     slowWorkers.forEach(worker -> worker.prober.delayMillis = DELAY_MILLIS);
 
-    long elapsedMillis = waitUntilSourcesLeave(cluster, slowWorkers, 4000);
+    waitUntilSourcesLeave(cluster, slowWorkers, 4000);
 
-    LOG.info("moveMillis={}", elapsedMillis);
     assertThat(listSourceWorkers(cluster)).isEqualTo(peers.subList(4, peers.size()));
     assertThat(cluster.listEpochs()).filteredOn(epoch -> epoch > 1).hasSize(8).containsOnly(2);
   }
@@ -116,24 +112,26 @@ class SlowSourceTest {
   }
 
   @Test
-  void sourcesStayForFiveSecondsAfterARevocation() {
+  void sourcesStayWhileLostTasksRecoverButAtMostFifteenSeconds() {
     TestCluster cluster = startCluster(LARGE_WORKER_COUNT, 64);
     List<TestWorker> peers = listSourceWorkers(cluster);
     TestWorker worker = peers.get(0);
+    cluster.workers.forEach(each -> each.stallsRestores = true);
     cluster.killProcess(
         cluster.workers.stream().filter(each -> !peers.contains(each)).findFirst().orElseThrow());
     worker.prober.delayMillis = DELAY_MILLIS;
 
-    cluster.assertHoldsFor(5000, () -> countTasks(worker, TaskKind.SOURCE) == 2);
+    cluster.assertHoldsFor(14_000, () -> countTasks(worker, TaskKind.SOURCE) == 2);
 
-    waitUntilSourcesLeave(cluster, List.of(worker), 3000);
+    cluster.runUntil(() -> countTasks(worker, TaskKind.SOURCE) == 0, 3000);
   }
 
   @Test
   void onlySourcesAndSinksLeaveAWorkerWithStolenTimeInASmallCluster() {
-    TestCluster cluster = startCluster(30, 30);
+    TestCluster cluster = startCluster(30, 20);
+    List<TestWorker> peers = listSourceWorkers(cluster);
     TestWorker worker =
-        cluster.workers.stream()
+        peers.stream()
             .filter(each -> countTasks(each, TaskKind.SINK) > 0)
             .findFirst()
             .orElseThrow();
@@ -144,6 +142,7 @@ class SlowSourceTest {
     waitUntilSourcesLeave(cluster, List.of(worker), 4000);
 
     cluster.runFor(30_000);
+    assertThat(listSourceWorkers(cluster)).isSubsetOf(peers);
     assertThat(countTasks(worker, TaskKind.SINK)).isZero();
     assertThat(countTasks(worker, TaskKind.AGGREGATE)).isEqualTo(ownerCount).isPositive();
   }
@@ -159,9 +158,9 @@ class SlowSourceTest {
     return cluster;
   }
 
-  private static long waitUntilSourcesLeave(
+  private static void waitUntilSourcesLeave(
       TestCluster cluster, List<TestWorker> workers, long timeoutMillis) {
-    return cluster.runUntil(
+    cluster.runUntil(
         () ->
             workers.stream().allMatch(worker -> countTasks(worker, TaskKind.SOURCE) == 0)
                 && cluster.isJobRunning(),
