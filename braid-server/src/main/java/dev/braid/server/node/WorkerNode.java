@@ -42,6 +42,7 @@ import dev.braid.server.metrics.ViewMetrics;
 import dev.braid.server.node.TaskLoops.HostLoop;
 import dev.braid.server.runtime.BackgroundPool;
 import dev.braid.server.runtime.CpuContentionMeter;
+import dev.braid.server.runtime.CpuPressureMeter;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
 import dev.braid.server.runtime.FunctionCallTracker;
@@ -52,6 +53,7 @@ import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Handshake;
 import dev.braid.server.transport.Transport;
 import dev.braid.server.transport.TransportOwner;
+import dev.braid.state.store.DownloadPacer;
 import dev.braid.state.store.LogStructuredStores;
 import dev.braid.state.store.StoreResources;
 import dev.braid.state.store.StoreSettings;
@@ -80,6 +82,7 @@ public final class WorkerNode {
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MIN_DOWNLOAD_BYTES_PER_CORE_SECOND = 8 << 20;
 
   private final NodeRuntime runtime;
   private final KafkaConnectors kafka;
@@ -89,6 +92,7 @@ public final class WorkerNode {
   private final RegistryRequests registryRequests;
   private final SchemaCache schemaCache;
   private final StoreResources storeResources;
+  private final RecoveryPause recoveryPause;
   private final MemoryBudget memory = MemoryBudget.forHeap(HEAP_BYTES);
   private final ChunkBudget chunkBudget;
   private final TaskMetrics taskMetrics = new TaskMetrics();
@@ -149,6 +153,9 @@ public final class WorkerNode {
       hostLoops.add(startHost(loopIndex, resources));
     }
     taskLoops = new TaskLoops(List.copyOf(hostLoops));
+    DownloadPacer downloadPacer = createDownloadPacer(hostLoops, runtime.networkLoop);
+    storeResources.setDownloadPacer(downloadPacer);
+    recoveryPause = new RecoveryPause(SystemClock.INSTANCE, downloadPacer::pauseUntil);
     rounds =
         new WorkerRounds(
             kafka,
@@ -245,6 +252,16 @@ public final class WorkerNode {
     return new HostLoop(loop, host);
   }
 
+  private static DownloadPacer createDownloadPacer(
+      List<HostLoop> hostLoops, EventLoop networkLoop) {
+    CpuPressureMeter pressure = new CpuPressureMeter(IdleCpuMeter.ofThisProcess());
+    hostLoops.forEach(host -> pressure.addLoop(host.loop()));
+    pressure.addLoop(networkLoop);
+    return new DownloadPacer(
+        MIN_DOWNLOAD_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(),
+        pressure::measurePressure);
+  }
+
   private SchemaEnvironment createSchemaEnvironment(EventLoop loop) {
     return new SchemaEnvironment(
         runtime.objectStore.bindToLoop(loop),
@@ -303,6 +320,7 @@ public final class WorkerNode {
 
   private void applyAssignment(int loopIndex, HostAssignment assignment) {
     assignment.jobs().forEach(job -> job.getTopology().linkFunctions(runtime.functions));
+    recoveryPause.handleAssignment(loopIndex, assignment);
     taskLoops.applyAssignment(loopIndex, assignment);
     rounds.handleAssignment(loopIndex, assignment);
     warmUp.handleAssignment(assignment, agent.getClusterState());
@@ -419,6 +437,7 @@ public final class WorkerNode {
     @Override
     public void handleTaskReport(TaskReport report) {
       offsetCommitter.handleTaskReport(report);
+      recoveryPause.handleTaskReport(report);
       heartbeatLoop.execute(() -> agent.handleTaskReport(report));
       background.execute(() -> TaskLog.logReport(report, agent.getClusterState()));
     }

@@ -63,9 +63,13 @@ public final class KernelCounters {
 
   /** Returns for how long the calling thread has waited for a core. */
   public static long readOwnWaitNanos() {
+    return readWaitNanos(Path.of("/proc/thread-self/schedstat"));
+  }
+
+  /** Returns the same for the thread whose schedstat file is {@code schedulerFile}. */
+  static long readWaitNanos(Path schedulerFile) {
     try {
-      return Long.parseLong(
-          Files.readString(Path.of("/proc/thread-self/schedstat")).split(" ", -1)[1]);
+      return Long.parseLong(Files.readString(schedulerFile).split(" ", -1)[1]);
     } catch (IOException unavailable) {
       return 0;
     }

@@ -13,10 +13,15 @@ import java.util.function.Consumer;
 /**
  * One store's segments that wait to be downloaded. A download starts when the window and the byte
  * budget have room, and no store of the worker waits with a segment of a lower rank. So all tasks
- * get their newest runs, which hold the active keys, before any gets its old ones.
+ * get their newest runs, which hold the active keys, before any gets its old ones. A <i>bulk</i>
+ * download, which no active key and no task's start waits for, also waits for the {@link
+ * DownloadPacer}.
  */
 final class DownloadQueue {
-  static final int RANK_COUNT = Long.SIZE + 1;
+  /** Paced downloads rank behind all others, which would otherwise wait for the pacer too. */
+  private static final int FIRST_PACED_RANK = Long.SIZE + 1;
+
+  static final int RANK_COUNT = 2 * FIRST_PACED_RANK;
 
   /** A download counts in the window once for each this part of a full segment. */
   static final int UNITS_PER_SEGMENT = 8;
@@ -37,6 +42,7 @@ final class DownloadQueue {
       new PriorityQueue<>(1, Comparator.comparingLong(Download::position));
   private final Queue<Download> urgentCopies = new ArrayDeque<>(0);
   private int announcedRank = NO_RANK;
+  private boolean isRestoreAwaited;
 
   private record Download(
       long position,
@@ -77,6 +83,11 @@ final class DownloadQueue {
         .add(new Download(position, dataBytes, false, false, isBudgeted, start));
   }
 
+  /** Sets whether the task's start, or all of its keys, wait for the download of its state. */
+  void setRestoreAwaited(boolean isAwaited) {
+    isRestoreAwaited = isAwaited;
+  }
+
   /**
    * Starts the downloads whose turn it is, and returns the time of the next call.
    *
@@ -94,11 +105,18 @@ final class DownloadQueue {
         announceRank(NO_RANK);
         return nowNanos + FetchSlots.POLL_NANOS;
       }
-      announceRank(Long.SIZE - Long.numberOfLeadingZeros(download.position()));
+      DownloadPacer pacer = isBulk(download) ? context.resources.getDownloadPacer() : null;
+      int rank = Long.SIZE - Long.numberOfLeadingZeros(download.position());
+      announceRank(pacer == null ? rank : FIRST_PACED_RANK + rank);
 
       Lane lane = download.isInRecentRun() ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
-      if (isLowerRankWaiting() || !tryAcquireBudget(download, lane, nowNanos)) {
+      if (isLowerRankWaiting()
+          || (pacer != null && !pacer.canStartDownload(nowNanos))
+          || !tryAcquireBudget(download, lane, nowNanos)) {
         return nowNanos + FetchSlots.POLL_NANOS;
+      }
+      if (pacer != null) {
+        pacer.recordStart(nowNanos, download.dataBytes());
       }
       startDownload(queue.remove(), lane);
     }
@@ -108,6 +126,14 @@ final class DownloadQueue {
 
   void close() {
     announceRank(NO_RANK);
+  }
+
+  /** Lookups wait for a short download, and a backup must keep up with its task's uploads. */
+  private boolean isBulk(Download download) {
+    if (download.position() >= PRELOAD_POSITION) {
+      return download.isBudgeted();
+    }
+    return !download.isInRecentRun() && !isRestoreAwaited && !context.resources.isDownloadShort();
   }
 
   private boolean tryAcquireBudget(Download download, Lane lane, long nowNanos) {

@@ -27,6 +27,7 @@ final class LogStructuredStore implements TaskStore {
 
   LogStructuredStore(StoreContext context) {
     this.context = context;
+    context.downloads.setRestoreAwaited(true);
     CheckpointLoader.loadCheckpoint(context, this::handleLoaded);
   }
 

@@ -94,6 +94,7 @@ final class RunDownloader {
 
   /** Does a bounded amount of work and returns whether more is ready. */
   boolean advanceDownload() {
+    context.downloads.setRestoreAwaited(isPreloading);
     Download first = window.peek();
     if (first != null && first.entries != null && preloadEntries(first.entries)) {
       finishDownload(first);

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the stores of one worker share. It is safe to use from all of the worker's threads. */
 public final class StoreResources {
@@ -68,6 +69,8 @@ public final class StoreResources {
 
   private final AtomicBoolean isPreloadEnabled = new AtomicBoolean(true);
 
+  private volatile @Nullable DownloadPacer downloadPacer;
+
   private record CorruptSegment(String prefix, SegmentDescriptor segment) {}
 
   public StoreResources(StoreSettings settings, DiskCache diskCache) {
@@ -95,6 +98,15 @@ public final class StoreResources {
     StoreSettings.checkMinimum("requestsPerSecond", requestsPerSecond, 1);
     restoreBytes.setRate(Math.min(bytesPerSecond, MAX_RESTORE_BYTES_PER_SECOND));
     lookupRequests.setRate(Math.min(requestsPerSecond, MAX_RESTORE_REQUESTS_PER_SECOND));
+  }
+
+  /** Without a pacer, only the window and the restore budget limit bulk downloads. */
+  public void setDownloadPacer(DownloadPacer pacer) {
+    downloadPacer = pacer;
+  }
+
+  @Nullable DownloadPacer getDownloadPacer() {
+    return downloadPacer;
   }
 
   /** Without preloading, a restore needs lookups even if its state fits in memory. */
