@@ -200,10 +200,8 @@ final class LoadedTask {
         .flatMap(TaskStore::findFailingBackupRequest)
         .flatMap(
             request ->
-                DeliveryProblem.createIfLasting(
-                    DeliveryProblem.Cause.STORE_STALLED,
-                    context.getNanos() - request.sinceNanos(),
-                    "The task cannot access its backup: " + request.description()));
+                DeliveryProblem.createBackupProblem(
+                    context.getNanos() - request.sinceNanos(), request.description()));
   }
 
   /** Returns the backup of a task that is restored and has state. */

@@ -15,6 +15,8 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
 
   private static final int MAX_MESSAGE_LENGTH = 600;
 
+  private static final String BACKUP_MESSAGE_PREFIX = "The task cannot access its backup: ";
+
   /** The kind of a problem. docs/operations.md says what to do about each. */
   public enum Cause {
     /** A partition has no leader or too few replicas, or a broker does not answer. */
@@ -59,6 +61,16 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
           || this == RESULTS_STALLED
           || this == RANKING_STALLED;
     }
+  }
+
+  /** Returns whether this tells only of the requests for a backup, and not of the whole store. */
+  public boolean isBackupProblem() {
+    return message.startsWith(BACKUP_MESSAGE_PREFIX);
+  }
+
+  /** Like {@link #createIfLasting}, for a failing {@code request} for a task's backup. */
+  public static Optional<DeliveryProblem> createBackupProblem(long durationNanos, String request) {
+    return createIfLasting(Cause.STORE_STALLED, durationNanos, BACKUP_MESSAGE_PREFIX + request);
   }
 
   /** Returns the problem, or nothing if {@code durationNanos} is too short to report it. */

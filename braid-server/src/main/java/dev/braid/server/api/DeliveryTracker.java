@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -67,13 +68,18 @@ public final class DeliveryTracker {
   Delivery updateDelivery(
       JobSnapshot job, JobStatistics statistics, ClusterStatus cluster, long wallMillis) {
     Map<TaskId, TaskStatistics> affectedTasks = findAffectedTasks(job, statistics);
-    Map<Cause, Problem> problems = groupProblems(job.getTopology(), affectedTasks.values());
+    Map<Cause, Problem> problems =
+        groupProblems(
+            job.getTopology(), affectedTasks.values(), problem -> !problem.isBackupProblem());
     if (!cluster.isStoreReachable() && job.status().state() != JobStatus.State.CANCELLED) {
       addOwnProblem(
           problems,
           Cause.STORE_STALLED,
           "The coordinator gets no answer from the object store, so no task can recover");
     }
+    // A failure of the whole store explains those of the backups, even if they began earlier.
+    groupProblems(job.getTopology(), affectedTasks.values(), DeliveryProblem::isBackupProblem)
+        .forEach(problems::putIfAbsent);
     if (job.status().state() != JobStatus.State.RUNNING
         && job.status().state() != JobStatus.State.CANCELLED) {
       job.takeoverWait()
@@ -145,10 +151,10 @@ public final class DeliveryTracker {
   }
 
   private static Map<Cause, Problem> groupProblems(
-      JobTopology job, Iterable<TaskStatistics> tasks) {
+      JobTopology job, Iterable<TaskStatistics> tasks, Predicate<DeliveryProblem> isIncluded) {
     Map<Cause, Problem> problems = new EnumMap<>(Cause.class);
     for (TaskStatistics task : tasks) {
-      for (DeliveryProblem problem : task.problems()) {
+      for (DeliveryProblem problem : task.problems().stream().filter(isIncluded).toList()) {
         problems.merge(
             problem.cause(),
             new Problem(

@@ -24,9 +24,10 @@ import dev.braid.sql.JobFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Which stalls a job reports while some of its tasks recover. */
+/** Which of its tasks' problems a job reports. */
 class DeliveryTrackerTest {
   private static final String SQL =
       """
@@ -60,7 +61,36 @@ class DeliveryTrackerTest {
     assertThat(listCauses(TaskState.HELD)).isEmpty();
   }
 
+  @Test
+  void failingBackupIsNamedOnlyWhileTheRestOfTheStoreWorks() {
+    DeliveryProblem backup =
+        DeliveryProblem.createBackupProblem(TimeUnit.MINUTES.toNanos(1), "GET").orElseThrow();
+    DeliveryProblem checkpoint = new DeliveryProblem(Cause.STORE_STALLED, 21_000, "checkpoint");
+
+    assertThat(listProblems(TaskState.RUNNING, true, backup))
+        .extracting(Delivery.Problem::message)
+        .containsExactly(backup.message());
+    assertThat(listProblems(TaskState.RUNNING, false, backup))
+        .singleElement()
+        .matches(problem -> problem.message().startsWith("The coordinator gets no answer"));
+    assertThat(listProblems(TaskState.RUNNING, false, backup, checkpoint))
+        .singleElement()
+        .matches(problem -> problem.message().equals("checkpoint") && problem.taskCount() == 1);
+  }
+
   private List<String> listCauses(TaskState sinkState) {
+    return listProblems(
+            sinkState,
+            true,
+            new DeliveryProblem(Cause.SINK_STALLED, 21_000, "no confirmation"),
+            new DeliveryProblem(Cause.RESULTS_STALLED, 26_000, "no frame"))
+        .stream()
+        .map(Delivery.Problem::cause)
+        .toList();
+  }
+
+  private List<Delivery.Problem> listProblems(
+      TaskState sinkState, boolean isStoreReachable, DeliveryProblem... ownerProblems) {
     List<TaskStatus> tasks =
         topology.listTasks().stream()
             .map(
@@ -71,8 +101,7 @@ class DeliveryTrackerTest {
     TaskStatistics owner =
         new TaskStatistics(
             1, new TaskId(TaskKind.AGGREGATE, 0, 0), 1, Map.of(), List.of(), List.of());
-    owner.problems().add(new DeliveryProblem(Cause.SINK_STALLED, 21_000, "no confirmation"));
-    owner.problems().add(new DeliveryProblem(Cause.RESULTS_STALLED, 26_000, "no frame"));
+    owner.problems().addAll(List.of(ownerProblems));
     JobSnapshot job =
         new JobSnapshot(
             new JobStatus(
@@ -88,13 +117,10 @@ class DeliveryTrackerTest {
             List.of(),
             Optional.empty(),
             List.of(new PushedStatistics(StatisticsCodec.encodeTasks(List.of(owner)), 0)));
-    ClusterStatus cluster = new ClusterStatus(1, 1, true, List.of(), List.of());
+    ClusterStatus cluster = new ClusterStatus(1, 1, isStoreReachable, List.of(), List.of());
     return new DeliveryTracker(topic -> Optional.empty())
-            .updateDelivery(job, JobStatistics.decodePushedStatistics(job), cluster, 0)
-            .problems()
-            .stream()
-            .map(Delivery.Problem::cause)
-            .toList();
+        .updateDelivery(job, JobStatistics.decodePushedStatistics(job), cluster, 0)
+        .problems();
   }
 
   private static TaskStatus createStatus(TaskId task, TaskState state) {
