@@ -41,6 +41,13 @@ public interface LazyTable {
   void prioritizeRow(int row);
 
   /**
+   * Declares that probably no epoch has published the row's change at about {@code changeMillis}.
+   * If the row is pinned, its load then goes ahead of a restore's download, unless such rows arrive
+   * at a high rate.
+   */
+  void loadUnpublishedRow(int row, long changeMillis);
+
+  /**
    * Keeps the row number valid until a matching {@link #unpinRow}, and starts to load the row. A
    * row has at most 255 pins. Its value can still be evicted, so {@link #readRow} may return false
    * after it has returned true.

@@ -11,6 +11,7 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.channel.ReadBudget;
 import dev.braid.core.channel.SourceProgress;
 import dev.braid.core.edge.DeltaReceiver;
+import dev.braid.core.edge.ReplayAge;
 import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.CheckpointRecord;
 import dev.braid.core.job.JobTopology;
@@ -40,6 +41,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -524,9 +526,20 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
             || context.getPlacement().getClaim(sink).generation() > 0);
   }
 
-  private int applyEntries(int partition, ByteReader entries) {
+  private int applyEntries(
+      int partition, ByteReader entries, @Nullable IntToLongFunction changeTimes) {
+    OwnedRows.ChangeListener listener =
+        changeTimes == null
+            ? this::queueRow
+            : (row, key, offset, length) -> {
+              queueRow(row, key, offset, length);
+              long changeMillis = changeTimes.applyAsLong(offset);
+              if (changeMillis != ReplayAge.PUBLISHED) {
+                ownedRows.loadUnpublishedRow(row, changeMillis);
+              }
+            };
     return ownedRows.mergeDeltas(
-        entries, this::queueRow, marker -> partialInput.handleMarker(partition, marker));
+        entries, listener, marker -> partialInput.handleMarker(partition, marker));
   }
 
   private void queueRow(int row, byte[] key, int offset, int length) {

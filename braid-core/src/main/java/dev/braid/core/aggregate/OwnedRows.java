@@ -103,6 +103,11 @@ final class OwnedRows implements CandidateServer.Rows {
     return totalCount;
   }
 
+  /** See {@link LazyTable#loadUnpublishedRow}. */
+  void loadUnpublishedRow(int row, long changeMillis) {
+    table.loadUnpublishedRow(row, changeMillis);
+  }
+
   private void mergeDelta(int index, byte[] keys, ChangeListener listener) {
     int offset = deltas.getKeyOffset(index);
     int length = deltas.getKeyLength(index);

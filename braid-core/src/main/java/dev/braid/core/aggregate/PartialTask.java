@@ -64,7 +64,7 @@ public final class PartialTask implements Task, Checkpointer.Subject {
             context,
             store,
             metadata.cursors(),
-            (partition, entries) ->
+            (partition, entries, changeTimes) ->
                 EntryCodec.readEntries(entries, layout.view(), this::applyDelta));
     this.expiry =
         view.findExpiringWindow()

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
 
   /** Applies the entries of a frame, and returns the number of deltas among them. */
   public interface EntryApplier {
-    int applyEntries(int partition, ByteReader entries);
+    /** {@code changeTimes} is from {@link ReplayAge#estimateTimes}, or null after the download. */
+    int applyEntries(int partition, ByteReader entries, @Nullable IntToLongFunction changeTimes);
   }
 
   private final TaskContext context;
@@ -61,6 +63,7 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   private final Subscriptions subscriptions;
   private final Cursors cursors;
   private final ReplayVolume replayVolume;
+  private final ReplayAge replayAge;
   private final BackupCursors backupCursors;
   private final String viewName;
 
@@ -167,6 +170,12 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
                 context.getSettings().getIdleTimeoutNanos());
     this.cursors = new Cursors(stored);
     this.replayVolume = new ReplayVolume(context, cursors);
+    this.replayAge =
+        new ReplayAge(
+            context.getServices().clock(),
+            copyCursors(),
+            stored.checksums(),
+            stored.completeThroughMillis());
     this.fallbackCompleteThroughMillis = stored.completeThroughMillis();
     this.backupCursors = new BackupCursors(context, store.getBackup(), cursors, group);
     this.subscriptions = new Subscriptions(context, MessageType.DELTA_STATUS, this);
@@ -595,7 +604,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
         return;
       }
       consumedBytes[partition] += frame.deltas().getRemaining();
-      int frameDeltaCount = deltaApplier.applyEntries(partition, frame.deltas());
+      IntToLongFunction changeTimes =
+          store.getPendingBytes() > 0
+              ? replayAge.estimateTimes(partition, frame, progress.head(), progress.checksum())
+              : null;
+      int frameDeltaCount = deltaApplier.applyEntries(partition, frame.deltas(), changeTimes);
       deltaCount += frameDeltaCount;
       cursors.advance(partition, frame.toOffset(), frame.leaderEpoch());
       if (progress.checksum() != null) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,11 @@ final class BlockReader {
   private final SegmentCache cache;
   private final SegmentReader segments;
   private final Map<Segment, Int2ObjectMap<BlockRead>> pendingReads = new HashMap<>();
-  private final FetchQueue<BlockRead> queue = new FetchQueue<>();
+
+  /** The latest change goes first, since the previous epoch may have published the earliest. */
+  private final FetchQueue<BlockRead> queue =
+      new FetchQueue<>(Comparator.comparingLong(read -> -read.changeMillis));
+
   private final long restoredRunBytes;
 
   private long duplicateBytes;
@@ -38,6 +43,9 @@ final class BlockReader {
     private LookupPriority priority = LookupPriority.BACKGROUND;
     private SegmentCache.@Nullable Read<byte[]> cacheRead;
     private boolean isAwaitingFetch;
+
+    /** The {@link Lookup#changeMillis} of the lookup that has set the priority. */
+    private long changeMillis;
 
     private BlockRead(Segment segment, int block, SegmentRange<byte[]> range) {
       this.segment = segment;
@@ -70,6 +78,7 @@ final class BlockReader {
       reads.put(block, created);
       created.lookups.add(lookup);
       created.priority = lookup.priority;
+      created.changeMillis = lookup.changeMillis;
       created.cacheRead =
           cache.readRange(
               segment,
@@ -80,14 +89,17 @@ final class BlockReader {
       return created;
     }
     read.lookups.add(lookup);
-    raisePriority(read, lookup.priority);
+    raisePriority(read, lookup);
     return read;
   }
 
-  void raisePriority(BlockRead read, LookupPriority priority) {
-    if (priority.isAbove(read.priority)) {
-      read.priority = priority;
-      cache.raisePriority(read.cacheRead, priority);
+  void raisePriority(BlockRead read, Lookup lookup) {
+    if (lookup.priority.isAbove(read.priority)) {
+      if (lookup.priority == LookupPriority.UNPUBLISHED) {
+        read.changeMillis = lookup.changeMillis;
+      }
+      read.priority = lookup.priority;
+      cache.raisePriority(read.cacheRead, lookup.priority);
       if (read.isAwaitingFetch) {
         queueFetch(read);
       }

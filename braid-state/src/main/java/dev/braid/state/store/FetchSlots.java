@@ -16,6 +16,11 @@ final class FetchSlots {
   /** A store reuses its slots at once, so after this time another may exceed the limit by one. */
   private static final long MAX_LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A store has a backlog above 1,000 unpublished rows a second, after a burst of 6,000. */
+  private static final long NANOS_PER_UNPUBLISHED_ROW = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private static final long UNPUBLISHED_BURST_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private final StoreContext context;
   private final FetchWindow window;
 
@@ -24,6 +29,9 @@ final class FetchSlots {
 
   private long nextForcedLookupNanos = Long.MIN_VALUE;
   private boolean isExpiryScheduled;
+
+  /** When the unpublished rows so far are paid for, at {@link #NANOS_PER_UNPUBLISHED_ROW}. */
+  private long unpublishedDebtEndNanos;
 
   private final class Slot implements Runnable {
     final Lane lane;
@@ -46,6 +54,18 @@ final class FetchSlots {
   FetchSlots(StoreContext context, FetchWindow window) {
     this.context = context;
     this.window = window;
+  }
+
+  /**
+   * Counts a row, and returns whether its lookup may have {@link LookupPriority#UNPUBLISHED}. In a
+   * backlog the download loads the rows about as early, and their GETs would delay active keys.
+   */
+  boolean tryAdmitUnpublishedRow(long nowNanos) {
+    unpublishedDebtEndNanos =
+        Math.min(
+            Math.max(unpublishedDebtEndNanos, nowNanos) + NANOS_PER_UNPUBLISHED_ROW,
+            nowNanos + 2 * UNPUBLISHED_BURST_NANOS);
+    return !hasUnpublishedBacklog(nowNanos);
   }
 
   /** Returns whether the window allows a GET for a lookup. */
@@ -85,6 +105,10 @@ final class FetchSlots {
     slots.clear();
   }
 
+  private boolean hasUnpublishedBacklog(long nowNanos) {
+    return unpublishedDebtEndNanos - nowNanos > UNPUBLISHED_BURST_NANOS;
+  }
+
   private void releaseExpiredSlots() {
     while (!slots.isEmpty() && slots.iterator().next().expiryNanos <= context.getNanos()) {
       slots.iterator().next().run();
@@ -95,10 +119,14 @@ final class FetchSlots {
     }
   }
 
-  private static Lane selectLane(Segment segment, LookupPriority priority) {
+  private Lane selectLane(Segment segment, LookupPriority priority) {
     return switch (priority) {
       case READER -> Lane.READER_LOOKUP;
       case ACTIVE -> Lane.LOOKUP;
+      case UNPUBLISHED ->
+          hasUnpublishedBacklog(context.getNanos())
+              ? selectLane(segment, LookupPriority.BACKGROUND)
+              : Lane.UNPUBLISHED_LOOKUP;
       case BACKGROUND -> segment.isDownloadPending ? Lane.OPTIONAL_LOOKUP : Lane.LOOKUP;
     };
   }

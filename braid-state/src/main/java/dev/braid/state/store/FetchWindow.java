@@ -41,6 +41,8 @@ final class FetchWindow {
     URGENT_COPY(1),
     READER_LOOKUP(8),
     LOOKUP(4),
+    /** See {@link LookupPriority#UNPUBLISHED}. */
+    UNPUBLISHED_LOOKUP(4),
     /** Lookups that only anticipate a download, and that no reader or active key waits for. */
     OPTIONAL_LOOKUP(1.0 / 16);
 

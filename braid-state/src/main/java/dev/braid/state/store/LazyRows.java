@@ -86,6 +86,11 @@ final class LazyRows implements LazyTable {
   }
 
   @Override
+  public void loadUnpublishedRow(int row, long changeMillis) {
+    loader.loadUnpublishedRow(row, changeMillis);
+  }
+
+  @Override
   public void pinRow(int row) {
     int flags = table.rows.getFlags(row);
     if ((flags & RowFlags.PINS) == RowFlags.PINS) {

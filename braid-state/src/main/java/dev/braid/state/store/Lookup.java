@@ -36,6 +36,10 @@ final class Lookup implements SegmentReader.Waiter<SegmentIndex> {
   @Nullable EntryCursor block;
   BlockReader.@Nullable BlockRead awaitedRead;
   LookupPriority priority = LookupPriority.BACKGROUND;
+
+  /** The estimated time of the change for which it got {@link LookupPriority#UNPUBLISHED}. */
+  long changeMillis;
+
   boolean hasFoundDelta;
   boolean isFinished;
 

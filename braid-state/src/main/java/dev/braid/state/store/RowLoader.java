@@ -25,14 +25,14 @@ final class RowLoader {
    * Times {@link LookupPriority#lookupLimitFactor}, a store has one lookup for this many bytes of
    * its share. Lookups then take at most a sixth of it, and eviction leaves a quarter free.
    */
-  private static final int SHARE_BYTES_PER_LOOKUP = 8192;
+  private static final int SHARE_BYTES_PER_LOOKUP = 16_384;
 
   /** The fractions of the store's share for wide rows that are being loaded. */
   private static final int READER_SHARE_DIVISOR = 4;
 
   private static final int PINNED_SHARE_DIVISOR = 8;
 
-  private static final int MIN_LOOKUP_LIMIT = 128;
+  private static final int MIN_LOOKUP_LIMIT = 64;
   private static final int MAX_SPECULATIVE_INDEX_READS = 16;
 
   /** A loaded row is safe from eviction until it is polled, for one to two of these periods. */
@@ -84,16 +84,31 @@ final class RowLoader {
    * Starts to load a row that is not whole. If filters and memory suffice, it is whole on return.
    */
   void loadRow(int row, LookupPriority priority) {
+    loadRow(row, priority, 0);
+  }
+
+  private void loadRow(int row, LookupPriority priority, long changeMillis) {
     if (table.hasFlag(row, RowFlags.LOADING)) {
       if (priority != LookupPriority.BACKGROUND) {
-        raisePriority(Objects.requireNonNull(table.getLookup(row)), priority);
+        raisePriority(Objects.requireNonNull(table.getLookup(row)), priority, changeMillis);
       }
     } else if (priority != LookupPriority.READER && ++searchCount > MAX_SEARCHES_PER_STEP) {
       // The row was requested when it was pinned, or a later poll starts its lookup.
       context.requestStep();
     } else if (table.getLookupCount() < getLookupLimit(priority)
         || !table.hasFlag(row, RowFlags.STORED_DELTA | RowFlags.MAY_BE_STORED)) {
-      startSearch(row, priority);
+      startSearch(row, priority, changeMillis);
+    }
+  }
+
+  /** See {@link dev.braid.state.LazyTable#loadUnpublishedRow}. */
+  void loadUnpublishedRow(int row, long changeMillis) {
+    if (context.getPendingBytes() > 0
+        && table.hasFlag(row, RowFlags.PINS)
+        && !table.hasFlag(row, RowFlags.REPEATED)
+        && !table.isWhole(table.rows.getFlags(row))
+        && context.slots.tryAdmitUnpublishedRow(context.getNanos())) {
+      loadRow(row, LookupPriority.UNPUBLISHED, changeMillis);
     }
   }
 
@@ -165,7 +180,7 @@ final class RowLoader {
   }
 
   /** A row whose key the filters in memory exclude needs no lookup, so no limit applies to it. */
-  private void startSearch(int row, LookupPriority priority) {
+  private void startSearch(int row, LookupPriority priority, long changeMillis) {
     keyBuffer.clear();
     table.rows.copyKey(row, keyBuffer);
     long hash = KeyHash.hashKey(keyBuffer.getArray(), 0, keyBuffer.size());
@@ -181,6 +196,7 @@ final class RowLoader {
           new Lookup(
               row, keyBuffer.toByteArray(), hash, context.specification.merger(), onResumable);
       lookup.priority = priority;
+      lookup.changeMillis = changeMillis;
       if (!hasStoredDelta) {
         lookup.beginSearch(runs, excludingCount);
       }
@@ -194,11 +210,12 @@ final class RowLoader {
     }
   }
 
-  private void raisePriority(Lookup lookup, LookupPriority priority) {
+  private void raisePriority(Lookup lookup, LookupPriority priority, long changeMillis) {
     if (priority.isAbove(lookup.priority)) {
       lookup.priority = priority;
+      lookup.changeMillis = changeMillis;
       if (lookup.awaitedRead != null) {
-        blocks.raisePriority(lookup.awaitedRead, priority);
+        blocks.raisePriority(lookup.awaitedRead, lookup);
       }
       prefetchIndexes(lookup);
       context.requestStep();
@@ -208,7 +225,8 @@ final class RowLoader {
   /**
    * A reader would otherwise spend one round trip on each run's index. While it waits for a recent
    * run, which holds most keys that are asked for, it fetches few older runs'. An active key is
-   * mostly in the next run, and a few hundred such keys would fetch every index of the store.
+   * mostly in the next run, and a few hundred such keys would fetch every index of the store. An
+   * unpublished key may be in any run, like a reader's.
    */
   private void prefetchIndexes(Lookup lookup) {
     // Only a restore's download has indexes that were never in memory.
@@ -218,7 +236,7 @@ final class RowLoader {
       return;
     }
     int endIndex =
-        lookup.priority == LookupPriority.READER ? lookup.runs.size() : lookup.runIndex + 1;
+        lookup.priority == LookupPriority.ACTIVE ? lookup.runIndex + 1 : lookup.runs.size();
     boolean awaitsRecentRun = false;
     for (Run run : lookup.runs.subList(lookup.runIndex, endIndex)) {
       Segment segment = run.findSegment(lookup.hash);

@@ -70,6 +70,7 @@ final class Segment {
     return switch (priority) {
       case READER -> isInRecentRun && isSmall;
       case ACTIVE -> isInRecentRun || (isSmall && resources.isDownloadShort());
+      case UNPUBLISHED -> (isInRecentRun && isSmall) || resources.isDownloadShort();
       case BACKGROUND -> isInRecentRun || resources.isDownloadShort();
     };
   }

@@ -97,6 +97,44 @@ class LazyRestoreTest {
   }
 
   @Test
+  void unpublishedRowsAreLoadedTogetherAndBeforeTheOtherChangedRows() {
+    worker.resources.setRestoreBudget(1, 2000);
+    TestTask task = worker.restoreTask();
+    IntStream.range(1000, 3000).forEach(key -> task.pollRow(key, task.mergeKey(key)));
+
+    int[] rows = mergeUnpublishedKeys(task, 3000, 3075);
+    loop.runFor(200 * TestLoop.MILLISECOND);
+
+    assertThat(IntStream.range(0, rows.length))
+        .allMatch(index -> task.pollRow(3000 + index, rows[index]));
+  }
+
+  @Test
+  void theLatestUnpublishedRowsGetTheRequestBudget() {
+    worker.resources.setRestoreBudget(1, 20);
+    TestTask task = worker.restoreTask();
+
+    int[] rows = mergeUnpublishedKeys(task, 3000, 3100);
+    loop.runFor(TestLoop.SECOND);
+
+    assertThat(IntStream.range(0, rows.length).filter(i -> task.pollRow(3000 + i, rows[i])))
+        .hasSizeBetween(15, 30)
+        .contains(90, 91, 92, 93, 94, 95, 96, 97, 98, 99);
+  }
+
+  @Test
+  void aBacklogOfUnpublishedRowsIsLeftToTheDownload() {
+    worker.resources.setRestoreBudget(1, 2000);
+    TestTask task = worker.restoreTask();
+    objects.holdCondition = request -> true;
+
+    mergeUnpublishedKeys(task, 1000, 13_000);
+    loop.runFor(TestLoop.SECOND);
+
+    assertThat(objects.getHeldCount()).isBetween(1, 4);
+  }
+
+  @Test
   void changedKeysSendNoRequestAheadOfAShortDownload() {
     StoreSettings largeSegments = new StoreSettings(1L << 30, 8 << 20, 256, TestLoop.SECOND);
     worker.replaceMachine(largeSegments);
@@ -292,5 +330,15 @@ class LazyRestoreTest {
     assertThat(objects.listRequests("GET"))
         .extracting(TestObjectStore.Request::name)
         .containsExactly("backups/task/manifest", objects.findNewestCheckpoint());
+  }
+
+  /** Returns the keys' rows. A higher key has a later change. */
+  private static int[] mergeUnpublishedKeys(TestTask task, int firstKey, int endKey) {
+    int[] rows = IntStream.range(firstKey, endKey).map(task::mergeKey).toArray();
+    for (int index = 0; index < rows.length; index++) {
+      task.store.getLazyTable().pinRow(rows[index]);
+      task.store.getLazyTable().loadUnpublishedRow(rows[index], index);
+    }
+    return rows;
   }
 }
