@@ -57,6 +57,17 @@ public final class OffsetRanges {
     return Arrays.stream(bounds).allMatch(partitionBounds -> partitionBounds.length == 0);
   }
 
+  /** Returns the number of offsets in all partitions, which can exceed the range of a long. */
+  public double countOffsets() {
+    double offsetCount = 0;
+    for (long[] partitionBounds : bounds) {
+      for (int index = 0; index < partitionBounds.length; index += 2) {
+        offsetCount += (double) (partitionBounds[index + 1] - partitionBounds[index]);
+      }
+    }
+    return offsetCount;
+  }
+
   public boolean containsRanges(OffsetRanges other) {
     return other.subtractRanges(this).isEmpty();
   }

@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
  * covers all records of its owners from its first offset on.
  */
 final class SnapshotFilter {
+  /** A short scan has at most one offset for this many bytes of a frame's size limit. */
+  private static final int FRAME_BYTES_PER_SHORT_SCAN_OFFSET = 32;
+
+  private static final int MIN_SHORT_SCAN_OFFSET_COUNT = 1024;
+
   private static final class Edge {
     /** Every row of the owner that was written so far lies before these offsets. */
     long[] lastWriteOffsets;
@@ -67,6 +72,12 @@ final class SnapshotFilter {
 
   /** The highest {@link Edge#lastWriteOffsets}. */
   private long[] endOffsets = new long[0];
+
+  /**
+   * The last scan for owners with short ranges. It runs beside any other, so that an owner with
+   * only its rows in flight does not wait for the read-back since another owner's checkpoint (P3).
+   */
+  private @Nullable TopicScan shortScan;
 
   private long lingerEndNanos = Clock.NEVER;
   private long diskRetryNanos = Long.MIN_VALUE;
@@ -149,7 +160,7 @@ final class SnapshotFilter {
   }
 
   /**
-   * Passes on the held frames that a scan covers, and starts one scan for the others and for the
+   * Passes on the held frames that a scan covers, and starts scans for the others and for the
    * announced snapshots. Both wait while their owner has rows in the open transaction. Returns the
    * time of the next call.
    */
@@ -159,17 +170,20 @@ final class SnapshotFilter {
       return Clock.NEVER;
     }
     boolean usesDisk = nowNanos >= diskRetryNanos;
-    Map<Integer, OffsetRanges> neededRanges = new TreeMap<>();
+    Map<Integer, OffsetRanges> shortRanges = new TreeMap<>();
+    Map<Integer, OffsetRanges> longRanges = new TreeMap<>();
     for (int edge : waitingEdges.stream().filter(isInOpenTransaction.negate()).toArray()) {
       OffsetRanges needed = advanceEdge(edge, usesDisk);
       waitingEdges.set(edge, needed != null);
       if (needed != null
           && !needed.isEmpty()
           && !(usesDisk && tryLoadRecentVersions(edges[edge], needed))) {
-        neededRanges.put(edge, needed);
+        (isShort(needed) ? shortRanges : longRanges).put(edge, needed);
       }
     }
-    if (neededRanges.isEmpty() || isScanning()) {
+    boolean needsShortScan = !shortRanges.isEmpty() && !isScanning(/* isShort= */ true);
+    boolean needsLongScan = !longRanges.isEmpty() && !isScanning(/* isShort= */ false);
+    if (!needsShortScan && !needsLongScan) {
       return Clock.NEVER;
     }
     // Owners that failed together answer at about the same time, and should share the scan.
@@ -178,7 +192,12 @@ final class SnapshotFilter {
     if (expectsFirstFrames && nowNanos < lingerEndNanos) {
       return lingerEndNanos;
     }
-    startScan(neededRanges, usesDisk);
+    if (needsShortScan) {
+      shortScan = startScan(shortRanges, usesDisk);
+    }
+    if (needsLongScan) {
+      startScan(longRanges, usesDisk);
+    }
     return Clock.NEVER;
   }
 
@@ -189,6 +208,7 @@ final class SnapshotFilter {
       if (!isUsedByEdge(scan)
           && unencodedFrames.stream().noneMatch(frame -> frame.scans().contains(scan))) {
         openScans.remove(index).close();
+        shortScan = scan.equals(shortScan) ? null : shortScan;
       }
     }
   }
@@ -263,8 +283,18 @@ final class SnapshotFilter {
     return true;
   }
 
-  private boolean isScanning() {
-    return openScans.stream().anyMatch(scan -> scan.isRunning() && isUsedByEdge(scan));
+  private boolean isShort(OffsetRanges needed) {
+    int maxOffsetCount =
+        Math.max(
+            MIN_SHORT_SCAN_OFFSET_COUNT,
+            context.getSettings().maxFrameBytes() / FRAME_BYTES_PER_SHORT_SCAN_OFFSET);
+    return computeScanRanges(needed, endOffsets).countOffsets() <= maxOffsetCount;
+  }
+
+  private boolean isScanning(boolean isShort) {
+    return openScans.stream()
+        .anyMatch(
+            scan -> scan.equals(shortScan) == isShort && scan.isRunning() && isUsedByEdge(scan));
   }
 
   private boolean isUsedByEdge(TopicScan scan) {
@@ -272,7 +302,7 @@ final class SnapshotFilter {
   }
 
   /** Starts one scan for as many of the edges as can share it. The others wait for the next. */
-  private void startScan(Map<Integer, OffsetRanges> rangesByEdge, boolean usesDisk) {
+  private TopicScan startScan(Map<Integer, OffsetRanges> rangesByEdge, boolean usesDisk) {
     BitSet ownerIndexes = new BitSet();
     List<Edge> sharingEdges = new ArrayList<>();
     OffsetRanges ranges = OffsetRanges.NONE;
@@ -304,5 +334,6 @@ final class SnapshotFilter {
     }
     openScans.add(scan);
     scan.startScan();
+    return scan;
   }
 }

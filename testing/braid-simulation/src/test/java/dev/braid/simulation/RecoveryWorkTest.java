@@ -44,6 +44,43 @@ class RecoveryWorkTest {
   }
 
   @Test
+  void healthyOwnerDoesNotWaitForTheScanOfAnOwnerThatFailedWithTheSink() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.sinkTaskCount = 1;
+              options.resultPartitionCount = 1;
+              options.checkpointIntervalNanos = 60 * SECOND;
+              options.maxFrameBytes = 4096;
+              options.maxFetchOffsetCount = 1000;
+            });
+    job.produceEvents(10_000, 1);
+    job.simulation.runFor(10 * SECOND);
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isEqualTo(10_000);
+    // A row in flight may be in the topic, so the healthy owner's snapshot needs a scan too.
+    var commits = job.holdKafkaRequests(job.sink, "commit");
+    job.produceKeyEvents(1);
+    job.runUntilHeld(commits);
+    job.faults.restartTask(job.sink, 2 * SECOND);
+    job.faults.restartTask(getOtherOwner(job), SECOND);
+    job.simulation.runFor(100 * MILLISECOND);
+    commits.dropItems();
+
+    // The failed owner's scan takes ten requests.
+    for (int round = 0; round < 7; round++) {
+      var scans = job.holdKafkaRequests(job.sink, "scan");
+      job.runUntilHeld(scans);
+      job.simulation.runFor(300 * MILLISECOND);
+      scans.releaseItems();
+    }
+
+    assertThat(job.getMetric(job.sink, TaskMetric.ROWS_WRITTEN)).isEqualTo(1);
+    assertThat(job.countPath("result records scanned by a sink")).isLessThan(10_000);
+    job.assertConverges();
+    assertThat(job.countPath("result records scanned by a sink")).isGreaterThanOrEqualTo(10_000);
+  }
+
+  @Test
   void heldTaskReplaysFromBuffersThatOtherTasksDeltasHaveFilled() {
     ScriptedJob job = new ScriptedJob(options -> options.bufferBudgetBytes = BUFFER_BUDGET_BYTES);
     KeyRouter router = new KeyRouter(job.simulation.getTopology());
