@@ -135,7 +135,7 @@ With 16 clients that each read batches of 5,000 cold keys from one worker, 2 to 
 
 ## Cold keys in the topic after a restore
 
-**The target is missed, and the attempt below was reverted.** A changed cold key needs a GET, like a cold read. By arithmetic, a task of the default benchmark has about 10,000 such keys a second,
+[cold-keys-after-restore.md](cold-keys-after-restore.md) continues from here. **The target is missed, and the attempt below was reverted.** A changed cold key needs a GET, like a cold read. By arithmetic, a task of the default benchmark has about 10,000 such keys a second,
 which is twice the reads of an S3 prefix. So only a task with production's rate can meet the target.
 
 The commit "Fetch the cold keys that changed last first, and few of them in a wider lane" did both things that its subject names. The wider lane was a whole window in place of a sixteenth.
