@@ -8,6 +8,14 @@ public interface BackgroundExecutor {
   <T> void submit(Callable<T> work, Callback<T> callback);
 
   /**
+   * Like {@link #submit}, for work that events wait for. It does not queue behind the job's other
+   * work, and shares the job's threads equally with that.
+   */
+  default <T> void submitUrgent(Callable<T> work, Callback<T> callback) {
+    submit(work, callback);
+  }
+
+  /**
    * Returns an executor whose work counts toward the job's share of the threads, if they are
    * shared.
    */

@@ -186,12 +186,14 @@ public final class TaskContext {
         failure -> handleEvent(() -> onFailure.accept(failure)));
   }
 
-  /** Runs a pure computation off the event loop. If it throws, the epoch ends. */
+  /**
+   * Runs a pure computation that events wait for off the event loop. If it throws, the epoch ends.
+   */
   public <T> void computeInBackground(Callable<T> computation, Consumer<T> onResult) {
     services
         .background()
         .selectJob(topology.id())
-        .submit(
+        .submitUrgent(
             computation,
             createCallback(
                 onResult,

@@ -40,7 +40,7 @@ public final class BackgroundPool implements Executor, AutoCloseable {
 
   @Override
   public void execute(Runnable work) {
-    executeForJob(NO_JOB, work);
+    executeForJob(NO_JOB, /* isUrgent= */ false, work);
   }
 
   @Override
@@ -52,7 +52,16 @@ public final class BackgroundPool implements Executor, AutoCloseable {
     return new BackgroundExecutor() {
       @Override
       public <T> void submit(Callable<T> work, Callback<T> callback) {
-        executeForJob(jobId, () -> loop.execute(BackgroundExecutor.runWork(work, callback)));
+        executeForJob(jobId, /* isUrgent= */ false, bindCallback(work, callback));
+      }
+
+      @Override
+      public <T> void submitUrgent(Callable<T> work, Callback<T> callback) {
+        executeForJob(jobId, /* isUrgent= */ true, bindCallback(work, callback));
+      }
+
+      private <T> Runnable bindCallback(Callable<T> work, Callback<T> callback) {
+        return () -> loop.execute(BackgroundExecutor.runWork(work, callback));
       }
 
       @Override
@@ -62,9 +71,9 @@ public final class BackgroundPool implements Executor, AutoCloseable {
     };
   }
 
-  private void executeForJob(int jobId, Runnable work) {
+  private void executeForJob(int jobId, boolean isUrgent, Runnable work) {
     if (!threads.isShutdown()) {
-      queue.addWork(jobId, work);
+      queue.addWork(jobId, isUrgent, work);
       threads.execute(queue::runNextWork);
     }
   }

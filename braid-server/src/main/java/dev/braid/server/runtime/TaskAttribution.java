@@ -24,6 +24,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -103,12 +104,27 @@ public final class TaskAttribution implements TaskExecutors {
     return new BackgroundExecutor() {
       @Override
       public <T> void submit(Callable<T> work, Callback<T> callback) {
+        submitTracked(work, callback, background::submit);
+      }
+
+      @Override
+      public <T> void submitUrgent(Callable<T> work, Callback<T> callback) {
+        submitTracked(work, callback, background::submitUrgent);
+      }
+
+      @Override
+      public BackgroundExecutor selectJob(int jobId) {
+        return trackBackgroundWork(background.selectJob(jobId));
+      }
+
+      private <T> void submitTracked(
+          Callable<T> work, Callback<T> callback, BiConsumer<Callable<T>, Callback<T>> submitter) {
         TrackedTask task = ownActivity.get().getTask();
         if (task == null) {
-          background.submit(work, callback);
+          submitter.accept(work, callback);
           return;
         }
-        background.submit(
+        submitter.accept(
             () -> task.callWork(work),
             Callback.of(
                 result -> task.execute(() -> callback.handleSuccess(result)),

@@ -21,13 +21,32 @@ class FairQueueTest {
 
   @Test
   void jobThatOccupiesAThreadYieldsToOneThatDoesNot() {
-    queue.addWork(1, () -> IntStream.range(0, 3).forEach(index -> queue.runNextWork()));
+    queue.addWork(1, false, () -> IntStream.range(0, 3).forEach(index -> queue.runNextWork()));
     List.of(1, 2, 2).forEach(this::addWork);
     queue.runNextWork();
     assertThat(servedJobs).containsExactly(2, 2, 1);
   }
 
+  @Test
+  void lanesOfOneJobTakeTurnsWhateverTheLengthOfTheirQueues() {
+    List<Boolean> servedLanes = new ArrayList<>();
+    List<Boolean> lanes = List.of(false, false, false, true, true, true, true);
+    lanes.forEach(isUrgent -> queue.addWork(1, isUrgent, () -> servedLanes.add(isUrgent)));
+    lanes.forEach(isUrgent -> queue.runNextWork());
+    assertThat(servedLanes).containsExactly(true, false, true, false, true, false, true);
+  }
+
+  @Test
+  void laneThatOccupiesAThreadYieldsToTheOther() {
+    List<Boolean> servedLanes = new ArrayList<>();
+    queue.addWork(1, true, () -> IntStream.range(0, 3).forEach(index -> queue.runNextWork()));
+    List.of(true, false, false)
+        .forEach(isUrgent -> queue.addWork(1, isUrgent, () -> servedLanes.add(isUrgent)));
+    queue.runNextWork();
+    assertThat(servedLanes).containsExactly(false, false, true);
+  }
+
   private void addWork(int jobId) {
-    queue.addWork(jobId, () -> servedJobs.add(jobId));
+    queue.addWork(jobId, false, () -> servedJobs.add(jobId));
   }
 }

@@ -31,6 +31,35 @@ class TaskAttributionTest {
   private final List<byte[]> arrays = new ArrayList<>();
 
   @Test
+  void trackedWorkKeepsItsJobAndItsUrgency() {
+    List<String> submissions = new ArrayList<>();
+    record RecordingExecutor(int jobId, List<String> calls) implements BackgroundExecutor {
+      @Override
+      public <T> void submit(Callable<T> work, Callback<T> callback) {
+        calls.add("normal " + jobId);
+      }
+
+      @Override
+      public <T> void submitUrgent(Callable<T> work, Callback<T> callback) {
+        calls.add("urgent " + jobId);
+      }
+
+      @Override
+      public BackgroundExecutor selectJob(int selectedJobId) {
+        return new RecordingExecutor(selectedJobId, calls);
+      }
+    }
+    BackgroundExecutor background =
+        attribution.trackBackgroundWork(new RecordingExecutor(-1, submissions));
+    Callback<Integer> callback = Callback.of(result -> {}, failure -> {});
+
+    background.selectJob(7).submit(() -> 0, callback);
+    first.execute(() -> background.selectJob(8).submitUrgent(() -> 0, callback));
+
+    assertThat(submissions).containsExactly("normal 7", "urgent 8");
+  }
+
+  @Test
   void errorOnABackgroundThreadNamesTheTaskThatSubmittedTheWork() {
     CompletableFuture<Optional<TaskAssignment>> found = new CompletableFuture<>();
     BackgroundExecutor background =
