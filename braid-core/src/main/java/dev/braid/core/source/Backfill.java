@@ -451,6 +451,7 @@ final class Backfill {
     if (fromOffset < toOffset) {
       turns.recordPiece(context.getNanos());
     }
+    pieceBuilder.setCombining(!sender.getUncombinedRange().containsOffset(fromOffset));
     pieceBuilder.requireView(findWaitingView(fromOffset));
     // The detector of missing hot sets has to see every view.
     if (pieceView != BackfillTurns.ALL_VIEWS && isWaitedFor && hotSets.isInHistory(fromOffset)) {

@@ -75,6 +75,7 @@ final class BatchBuilder implements DeltaConsumer {
   private @Nullable ColumnarEvaluator columnar;
 
   private final int[] columnarSampleBits = new int[ColumnarEvaluator.CAPACITY];
+  private final long[] columnarOffsets = new long[ColumnarEvaluator.CAPACITY];
   private long fromOffset;
   private long position;
   private long recordCount;
@@ -86,6 +87,8 @@ final class BatchBuilder implements DeltaConsumer {
   private HotSet hotSet;
   private int candidate;
   private int sampleBit;
+  private long recordOffset;
+  private boolean isCombining = true;
   private boolean isInGap;
   private int onlyView = BackfillTurns.ALL_VIEWS;
   private int[] omittedReceivers = {};
@@ -179,6 +182,14 @@ final class BatchBuilder implements DeltaConsumer {
     requiredView = view;
   }
 
+  /** Applies to the records that are added from now on. See {@link UncombinedRange}. */
+  void setCombining(boolean isCombining) {
+    this.isCombining = isCombining;
+    for (Combiner combiner : combiners) {
+      combiner.setCombining(isCombining);
+    }
+  }
+
   void setLimits(DecodingLimits limits) {
     maxBatchBytes = limits.maxBatchBytes();
     maxOverrunBytes = limits.maxOverrunBytes();
@@ -199,7 +210,7 @@ final class BatchBuilder implements DeltaConsumer {
         sectionBytes.getArray().length
             + entryBytes.getArray().length
             + 2L * maxRecordBytes
-            + (long) Long.BYTES * sampledTimestamps.length
+            + (long) Long.BYTES * (sampledTimestamps.length + columnarOffsets.length)
             + (columnar == null ? 0 : columnar.getMemoryBytes());
     for (int view = 0; view < combiners.length; view++) {
       memoryBytes += combiners[view].getMemoryBytes() + groups[view].getMemoryBytes();
@@ -312,7 +323,8 @@ final class BatchBuilder implements DeltaConsumer {
           break;
         }
         maxRecordBytes = Math.max(maxRecordBytes, records.valueLengths()[index]);
-        sampleBit = observer.computeSampleBit(offsets[index]);
+        recordOffset = offsets[index];
+        sampleBit = observer.computeSampleBit(recordOffset);
         sampledTimestamps[sampleCount] = timestamps[index];
         sampleCount += sampleBit;
         if (tryAddColumnarRecord(records, index)) {
@@ -353,6 +365,7 @@ final class BatchBuilder implements DeltaConsumer {
       combineColumnarGroup();
     }
     columnarSampleBits[group.getRecordCount()] = sampleBit;
+    columnarOffsets[group.getRecordCount()] = recordOffset;
     return group.tryAddRecord(array, records.valueStarts()[index], records.valueLengths()[index]);
   }
 
@@ -368,6 +381,9 @@ final class BatchBuilder implements DeltaConsumer {
         ColumnarView deltas = columnar.getView(view);
         DeltaGroup group = groups[view];
         group.setKeys(deltas, columnar.getArray(), columnarSampleBits);
+        if (!isCombining) {
+          group.setOffsets(deltas, columnarOffsets);
+        }
         observeGroup(view);
         if (!isInGap) {
           addSizeBytes(combiners[view].addColumnarDeltas(group, deltas, hotSet, candidate));
@@ -390,7 +406,7 @@ final class BatchBuilder implements DeltaConsumer {
     if (usesPanes(view)) {
       addSizeBytes(
           omitsDeltas(view) ? 0 : combiners[view].addPaneDelta(key, offset, length, delta, blobs));
-    } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit)) {
+    } else if (groups[view].addDelta(key, offset, length, delta, blobs, sampleBit, recordOffset)) {
       combineGroup(view);
     }
   }
@@ -429,8 +445,12 @@ final class BatchBuilder implements DeltaConsumer {
     IntArrayList receivers = new IntArrayList();
     IntArrayList sectionStarts = new IntArrayList();
     sectionBytes.clear();
+    EntryIndex.Builder entryIndex =
+        Arrays.stream(combiners).anyMatch(Combiner::hasUncombinedRows)
+            ? new EntryIndex.Builder()
+            : null;
     for (Combiner combiner : combiners) {
-      combiner.drainSections(receivers, sectionStarts, sectionBytes);
+      combiner.drainSections(receivers, sectionStarts, sectionBytes, entryIndex);
     }
     sectionStarts.add(sectionBytes.size());
     DeltaBatch batch =
@@ -439,7 +459,8 @@ final class BatchBuilder implements DeltaConsumer {
             position,
             receivers.toIntArray(),
             sectionStarts.toIntArray(),
-            sectionBytes.toByteArray());
+            sectionBytes.toByteArray(),
+            entryIndex == null ? null : entryIndex.buildIndex(sectionBytes.size()));
     if (sectionBytes.size() > 2L * maxBatchBytes) {
       // The memory areas reserve no buffer for a batch that one record has overrun this far.
       sectionBytes.releaseArray();

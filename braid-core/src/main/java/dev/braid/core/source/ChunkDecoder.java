@@ -82,6 +82,11 @@ public final class ChunkDecoder {
     builder.setWholeJob(wholeJob, source);
   }
 
+  /** See {@link BatchBuilder#setCombining}. */
+  void setCombining(boolean isCombining) {
+    builder.setCombining(isCombining);
+  }
+
   long getMemoryBytes() {
     return builder.getMemoryBytes();
   }

@@ -180,6 +180,7 @@ final class ChunkPipeline {
             ? new ChunkDecoder(context.getTopology(), context.getId().index(), limits)
             : removeIdleDecoder();
     decoder.setWholeJob(context.getPlacement().getTopology(), context.getId());
+    decoder.setCombining(!sender.getUncombinedRange().containsOffset(chunk.fromOffset));
     chunks.add(chunk);
     setMemoryBytes(chunk, limits.getWorkingBytes());
     context.computeInBackground(

@@ -17,6 +17,7 @@ import dev.braid.state.table.Blobs;
 import dev.braid.state.table.RowTable;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,17 @@ final class Combiner {
 
   private final IntArrayList nextRows = new IntArrayList();
 
+  /** The {@link EntryIndex} offset of each row. Those after its end are combined. */
+  private final LongArrayList rowOffsets = new LongArrayList();
+
+  /**
+   * Whether a record has at most one delta, which neither erases others nor depends on their order.
+   */
+  private final boolean permitsUncombinedRows;
+
+  private final int blockSize;
+  private boolean isCombining = true;
+
   Combiner(JobTopology topology, int view, ByteWriter entries) {
     this.entries = entries;
     this.view = view;
@@ -73,6 +85,12 @@ final class Combiner {
     this.blobBuffer = Blobs.createBlobs(layout.getBlobCount());
     WindowPlan window = topology.plan().views().get(view).window();
     this.panes = window != null && usesPanes(topology, view) ? new PaneTable(layout, window) : null;
+    this.blockSize = topology.hotKeyPolicy().blockSize();
+    this.permitsUncombinedRows =
+        !topology.plan().deduplicates()
+            && !layout.canErase()
+            && topology.plan().views().get(view).unnests().isEmpty()
+            && (window == null || window.countWindowsPerEvent() == 1);
     firstRows.defaultReturnValue(END_OF_LIST);
   }
 
@@ -97,8 +115,17 @@ final class Combiner {
     return table.getMemoryBytes()
         + blobTable.getMemoryBytes()
         + Integer.BYTES * intCount
-        + (long) Long.BYTES * rowHashes.length
+        + (long) Long.BYTES * (rowHashes.length + rowOffsets.elements().length)
         + (panes == null ? 0 : panes.getMemoryBytes());
+  }
+
+  /** While this is false, each delta for an owner gets a row of its own, if the view permits it. */
+  void setCombining(boolean isCombining) {
+    this.isCombining = isCombining || !permitsUncombinedRows;
+  }
+
+  boolean hasUncombinedRows() {
+    return !rowOffsets.isEmpty();
   }
 
   int getDeltaCount() {
@@ -129,9 +156,7 @@ final class Combiner {
     int sizeBytes = 0;
     for (int position = 0; position < group.deltaCount; position++) {
       int index = order[position];
-      int row =
-          table.findOrInsertRow(
-              rowHashes[index], keys, group.getKeyOffset(index), group.getKeyLength(index));
+      int row = selectRow(group, keys, index);
       if (row == nextRows.size()) {
         sizeBytes += routeNewRow(group, index, candidate);
       }
@@ -196,17 +221,30 @@ final class Combiner {
   }
 
   private int addDelta(DeltaGroup group, int index, int candidate) {
-    int row =
-        table.findOrInsertRow(
-            rowHashes[index],
-            group.getKeyArray(),
-            group.getKeyOffset(index),
-            group.getKeyLength(index));
+    int row = selectRow(group, group.getKeyArray(), index);
     int sizeBytes = row == nextRows.size() ? routeNewRow(group, index, candidate) : 0;
     layout.merge(table.getWords(), table.getValueOffset(row), group.words, index * width);
     return blobBuffer.length == 0
         ? sizeBytes
         : sizeBytes + blobTable.mergeRow(row, group.blobs[index], layout);
+  }
+
+  /** Returns the row that takes the delta at {@code index}. Those of hot keys are combined. */
+  private int selectRow(DeltaGroup group, byte[] keys, int index) {
+    int keyOffset = group.getKeyOffset(index);
+    int keyLength = group.getKeyLength(index);
+    if (isCombining || rowHashes[index] != group.hashes[index]) {
+      return table.findOrInsertRow(rowHashes[index], keys, keyOffset, keyLength);
+    }
+    recordNextRowOffset(group.recordOffsets[index]);
+    return table.appendRow(keys, keyOffset, keyLength);
+  }
+
+  private void recordNextRowOffset(long offset) {
+    while (rowOffsets.size() < nextRows.size()) {
+      rowOffsets.add(EntryIndex.COMBINED);
+    }
+    rowOffsets.add(offset);
   }
 
   /** Gives the table's last row its receiver. Returns about the bytes that it adds to the batch. */
@@ -258,7 +296,11 @@ final class Combiner {
   }
 
   /** Appends one section for each receiver, in ascending order, and empties the combiner. */
-  void drainSections(IntArrayList receivers, IntArrayList sectionStarts, ByteWriter bytes) {
+  void drainSections(
+      IntArrayList receivers,
+      IntArrayList sectionStarts,
+      ByteWriter bytes,
+      EntryIndex.@Nullable Builder entryIndex) {
     // Encoding in memory order first leaves the random accesses a fifth of the bytes.
     entries.clear();
     entryStarts.clear();
@@ -278,6 +320,11 @@ final class Combiner {
       receivers.add(receiver);
       sectionStarts.add(bytes.size());
       for (int row = firstRows.get(receiver); row != END_OF_LIST; row = nextRows.getInt(row)) {
+        if (entryIndex != null) {
+          entryIndex.addEntry(
+              bytes.size(),
+              row < rowOffsets.size() ? rowOffsets.getLong(row) : EntryIndex.COMBINED);
+        }
         bytes.writeBytes(entries.getArray(), starts[row], starts[row + 1] - starts[row]);
       }
     }
@@ -285,6 +332,7 @@ final class Combiner {
     blobTable.clear();
     firstRows.clear();
     nextRows.clear();
+    rowOffsets.clear();
   }
 
   private void writeWindow(
@@ -295,6 +343,10 @@ final class Combiner {
   }
 
   private void writeMarker(Marker marker, int owner) {
+    if (hasUncombinedRows()) {
+      // Any cursor up to the block's last offset may precede a split event of that block.
+      recordNextRowOffset((marker.block() + 1) * blockSize - 1);
+    }
     linkNextRow(firstOwner + owner);
     entryStarts.add(entries.size());
     marker.writeEntry(entries, layout);

@@ -26,6 +26,9 @@ final class DeltaGroup {
   /** The first {@link #sampleCount} are the indexes of the deltas in the hot-key sample. */
   final int[] sampledIndexes = new int[CAPACITY];
 
+  /** The offset of each delta's record. {@link #setKeys} leaves them to {@link #setOffsets}. */
+  final long[] recordOffsets = new long[CAPACITY];
+
   int deltaCount;
   int sampleCount;
 
@@ -47,8 +50,15 @@ final class DeltaGroup {
 
   /** Copies a delta, and returns whether the group is full. {@code sampleBit} is 0 or 1. */
   boolean addDelta(
-      byte[] key, int offset, int length, long[] delta, byte[][] deltaBlobs, int sampleBit) {
+      byte[] key,
+      int offset,
+      int length,
+      long[] delta,
+      byte[][] deltaBlobs,
+      int sampleBit,
+      long recordOffset) {
     int index = deltaCount++;
+    recordOffsets[index] = recordOffset;
     keyOffsets[index] = copiedKeys.size();
     keyLengths[index] = length;
     copiedKeys.writeBytes(key, offset, length);
@@ -83,9 +93,16 @@ final class DeltaGroup {
     sampleCount = sampledCount;
   }
 
+  /** Follows {@link #setKeys}. {@code offsets} has the offset of each of the records. */
+  void setOffsets(ColumnarView view, long[] offsets) {
+    for (int index = 0; index < deltaCount; index++) {
+      recordOffsets[index] = offsets[view.getRow(index)];
+    }
+  }
+
   long getMemoryBytes() {
     return copiedKeys.getArray().length
-        + (long) Long.BYTES * (hashes.length + words.length + blobs.length)
+        + (long) Long.BYTES * (hashes.length + recordOffsets.length + words.length + blobs.length)
         + (long) Integer.BYTES * (sampledIndexes.length + keyOffsets.length + keyLengths.length);
   }
 

@@ -29,6 +29,7 @@ final class DeltaSender {
   private final Receivers receivers;
   private final OutputBuffer buffer;
   private final Supplier<SourceProgress> progress;
+  private final UncombinedRange uncombinedRange;
 
   /** Cursors that an earlier epoch left beyond {@link #endOffset}. A batch should end at each. */
   private final LongRBTreeSet cutOffsets = new LongRBTreeSet();
@@ -58,6 +59,7 @@ final class DeltaSender {
     this.progress = progress;
     this.trimOffset = trimOffset;
     this.endOffset = endOffset;
+    this.uncombinedRange = new UncombinedRange(context, buffer, endOffset);
   }
 
   /** Until this call the sender only collects subscriptions and batches (R6). */
@@ -94,6 +96,10 @@ final class DeltaSender {
   /** Returns the offset before which every receiver's checkpoints cover the partition. */
   long getTrimOffset() {
     return trimOffset;
+  }
+
+  UncombinedRange getUncombinedRange() {
+    return uncombinedRange;
   }
 
   long getReplayedByteCount() {
@@ -208,7 +214,7 @@ final class DeltaSender {
   private void sendParentDeltas(int parent, DeltaBatch batch) {
     if (awaitsBatch(parent)) {
       ByteWriter deltas = new ByteWriter(0);
-      receivers.copySections(batch, parent, deltas);
+      receivers.copySections(batch, parent, batch.fromOffset(), deltas);
       if (deltas.size() > 0 || !batch.canServe(parent, batch.fromOffset())) {
         sendDeltas(parent, batch, new ByteReader(deltas.getArray(), 0, deltas.size()));
       }
@@ -282,7 +288,7 @@ final class DeltaSender {
       if (batch == null) {
         break;
       }
-      receivers.copySections(batch, receiver, replayBytes);
+      receivers.copySections(batch, receiver, toOffset, replayBytes);
       toOffset = batch.toOffset();
       batchCount++;
     }

@@ -107,6 +107,7 @@ final class LiveReader {
     }
     long cutOffset = sender.findNextCut(position);
     BatchBuilder batch = openBuilder();
+    batch.setCombining(!sender.getUncombinedRange().containsOffset(position));
     long previousRecordCount = batch.getRecordCount();
     isDecoding = true;
     batch.addRecords(records, Math.min(cutOffset, limit), () -> isStepOverdue(nowNanos));

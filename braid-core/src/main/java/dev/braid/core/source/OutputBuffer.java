@@ -121,6 +121,11 @@ final class OutputBuffer {
     return hasEvicted;
   }
 
+  /** See {@link PoolAccount#exceedsFraction}. */
+  boolean exceedsFraction(double fraction) {
+    return memory.exceedsFraction(fraction);
+  }
+
   long getLimitBytes() {
     return memory.getPool().getLimitBytes();
   }

@@ -5,7 +5,6 @@ import dev.braid.base.bytes.ByteWriter;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.DeltaFrame;
 import dev.braid.core.channel.DeltaStatus;
-import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Message;
 import dev.braid.core.channel.MessageHeader;
 import dev.braid.core.channel.MessageType;
@@ -213,21 +212,14 @@ final class Receivers {
     return buffer.findBatch(receiver, cursor);
   }
 
-  /** Appends the receiver's deltas in {@code batch} to {@code target}. */
-  void copySections(DeltaBatch batch, int receiver, ByteWriter target) {
+  /** Appends the receiver's deltas in {@code batch} from {@code cursor} on to {@code target}. */
+  void copySections(DeltaBatch batch, int receiver, long cursor, ByteWriter target) {
     if (!isParent(receiver)) {
-      copySection(batch, receiver, target);
+      batch.copyDeltas(receiver, cursor, target);
       return;
     }
     for (int child : childrenByParent.get(receiver)) {
-      copySection(batch, child, target);
-    }
-  }
-
-  private static void copySection(DeltaBatch batch, int receiver, ByteWriter target) {
-    int section = batch.findSection(receiver);
-    if (section >= 0) {
-      EntryCodec.copyEntries(batch.openSection(section), target);
+      batch.copyDeltas(child, cursor, target);
     }
   }
 

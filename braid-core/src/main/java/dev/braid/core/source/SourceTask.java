@@ -894,6 +894,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       initialHead = Math.min(offsets.stableOffset(), Math.min(inheritedLimit, storedHead));
       initialHead = Math.max(initialHead, replayedOffset);
       initialHead = gaps.skipOmitted(initialHead);
+      sender.getUncombinedRange().limitToHead(initialHead);
       if (offsets.stableOffset() > restoredPosition && finalHead == EmitLimit.NONE) {
         // A restored Kafka can reuse any leader epoch of which the checkpoint has no batch.
         evidence.limitCheckedLeaderEpoch(Math.max(0, restoredChecksum.leaderEpoch()));

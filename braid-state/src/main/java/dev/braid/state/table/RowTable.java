@@ -50,13 +50,18 @@ public final class RowTable {
     if (buckets[bucket] != 0) {
       return (int) buckets[bucket] - 1;
     }
+    buckets[bucket] = (hash & 0xFFFFFFFF00000000L) | (rowCount + 1);
+    return appendRow(key, offset, length);
+  }
+
+  /** Adds a row that no lookup finds, even if the key already has one. */
+  public int appendRow(byte[] key, int offset, int length) {
     int row = rowCount++;
     int start = row * rowWords;
     words[start] = ByteWords.readPrefix(key, offset, length);
     words[start + 1] = ByteWords.readPrefix(key, offset + Long.BYTES, length - Long.BYTES);
     words[start + LOCATION_WORD] = (long) keys.size() << Integer.SIZE | length;
     keys.writeBytes(key, offset, length);
-    buckets[bucket] = (hash & 0xFFFFFFFF00000000L) | rowCount;
     if (2 * rowCount == buckets.length) {
       doubleCapacity();
     }

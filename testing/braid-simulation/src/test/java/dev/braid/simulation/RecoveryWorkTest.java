@@ -128,6 +128,36 @@ class RecoveryWorkTest {
     job.assertConverges();
   }
 
+  @Test
+  void sourceDerivesEachRecordOnceForOwnersThatRestoreAfterIt() {
+    int ownerCount = 32;
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.aggregateCount = ownerCount;
+              options.checkpointIntervalNanos = 4 * SECOND;
+              options.maxFetchOffsetCount = 1000;
+            });
+    for (int round = 0; round < 60; round++) {
+      job.produceColdEvents(0, 20);
+      job.simulation.runFor(50 * MILLISECOND);
+    }
+
+    // The owners' checkpoints have different cursors, which the source learns one at a time.
+    job.faults.restartTask(ScriptedJob.SOURCE, 0);
+    for (int index = 0; index < ownerCount; index++) {
+      job.faults.restartTask(
+          new TaskId(TaskKind.AGGREGATE, 0, index), (300 + 20 * index) * MILLISECOND);
+    }
+    job.simulation.runFor(2 * SECOND);
+
+    assertThat(
+            job.getMetric(ScriptedJob.SOURCE, TaskMetric.RECORDS_READ)
+                + job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS))
+        .isBetween(1L, job.getInputLog().getEndOffset());
+    job.assertConverges();
+  }
+
   private static TaskId getOtherOwner(ScriptedJob job) {
     return new TaskId(TaskKind.AGGREGATE, 0, 1 - job.owner.index());
   }
