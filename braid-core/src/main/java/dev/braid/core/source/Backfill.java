@@ -23,10 +23,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives batches again that the output buffer lacks (R3). It always works on the lowest offset
- * that a receiver waits for, so all who wait share one pass, unless the views take {@link
- * BackfillTurns}. Decoding runs off the event loop, in pieces, several at a time while the {@link
- * ChunkBudget} allows it. With nobody waiting, it refills the buffer of a restarted source.
+ * Derives batches again that the output buffer lacks (R3). Except for the first piece of a running
+ * receiver, it works on the lowest offset that a receiver waits for, so all who wait share one
+ * pass, unless the views take {@link BackfillTurns}. Decoding runs off the event loop, in pieces,
+ * several at a time while the {@link ChunkBudget} allows it. With nobody waiting, it refills the
+ * buffer of a restarted source.
  */
 final class Backfill {
   private static final long NONE = Long.MAX_VALUE;
@@ -266,6 +267,12 @@ final class Backfill {
   private long findWaitedOffset() {
     if (!sender.isStarted() && buffer.hasEvicted()) {
       return NONE;
+    }
+    // A running receiver lacks only the rest of the batch with its cursor, and must not wait for
+    // the replays of others (P3). After an eviction, it may lack as much as they do.
+    long resumeOffset = buffer.hasEvicted() ? NONE : findLowestMissingOffset(receivers::isResuming);
+    if (resumeOffset != NONE) {
+      return resumeOffset;
     }
     // A rebuild may read for hours, so it yields to ordinary recoveries.
     long offset = findRecoveryOffset();

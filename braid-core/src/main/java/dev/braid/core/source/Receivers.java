@@ -52,6 +52,9 @@ final class Receivers {
   /** The receivers that have been behind ever since they subscribed. */
   private final BitSet recoveringReceivers = new BitSet();
 
+  /** The receivers that subscribed after passing their barrier, and have not advanced since. */
+  private final BitSet resumingReceivers = new BitSet(0);
+
   /** The receivers that replay what their lost checkpoints had covered, until they are live. */
   private final BitSet restoringReceivers = new BitSet(0);
 
@@ -154,6 +157,7 @@ final class Receivers {
       cursorLeaderEpochs[receiver] = status.leaderEpoch();
       sentBytes[receiver] = 0;
       recoveringReceivers.set(receiver);
+      resumingReceivers.set(receiver, !status.isRecovering());
       if (status.isRestoring() || status.cursor() < retainedCursors[receiver]) {
         restoringReceivers.set(receiver);
       }
@@ -278,6 +282,10 @@ final class Receivers {
 
   boolean isSubscribed(int receiver) {
     return subscribers.isSubscribed(receiver);
+  }
+
+  boolean isResuming(int receiver) {
+    return resumingReceivers.get(receiver);
   }
 
   boolean isRestoring(int receiver) {
@@ -454,6 +462,7 @@ final class Receivers {
     if (toOffset > fromOffset) {
       cursorLeaderEpochs[receiver] = leaderEpochs.findEpochBefore(toOffset);
       sentOffset = Math.max(sentOffset, toOffset);
+      resumingReceivers.clear(receiver);
     }
     cursors[receiver] = toOffset;
     return fromOffset;

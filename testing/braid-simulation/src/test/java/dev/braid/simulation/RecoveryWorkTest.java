@@ -4,6 +4,7 @@ import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.core.channel.MessageType;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -155,6 +156,43 @@ class RecoveryWorkTest {
             job.getMetric(ScriptedJob.SOURCE, TaskMetric.RECORDS_READ)
                 + job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS))
         .isBetween(1L, job.getInputLog().getEndOffset());
+    job.assertConverges();
+  }
+
+  @Test
+  void runningPartialTasksDoNotWaitForTheBackfillOfALostOwner() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.aggregateCount = 160;
+              options.replayBudget = 2000;
+              options.checkpointIntervalNanos = 600 * SECOND;
+              options.backfillRecords = 8;
+            });
+    TaskId lostOwner = new TaskId(TaskKind.AGGREGATE, 0, (job.owner.index() + 1) % 160);
+    job.produceColdEvents(0, 2500);
+    job.runUntilCheckpoint(ScriptedJob.SOURCE);
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+
+    // The source reads past the receivers' cursors before it learns of them.
+    var statuses =
+        job.holdPackets(MessageType.DELTA_STATUS, job.simulation.getTopology().listTasks());
+    job.faults.restartTask(ScriptedJob.SOURCE, 100 * MILLISECOND);
+    job.faults.restartTask(lostOwner, 100 * MILLISECOND);
+    job.simulation.runFor(50 * MILLISECOND);
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runUntil(
+        "the source has read all records",
+        () ->
+            job.getMetric(ScriptedJob.SOURCE, TaskMetric.POSITION)
+                == job.getInputLog().getEndOffset());
+    job.simulation.runFor(20 * MILLISECOND);
+    statuses.releaseItems();
+    job.readUntilKeyIsCurrent();
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS))
+        .isBetween(0L, 500L);
     job.assertConverges();
   }
 
