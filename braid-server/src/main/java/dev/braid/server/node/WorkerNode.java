@@ -82,7 +82,7 @@ public final class WorkerNode {
   private static final long HEAP_BYTES_PER_CHUNK = 128 << 20;
   private static final int MIN_BACKGROUND_THREAD_COUNT = 4;
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
-  private static final long MIN_DOWNLOAD_BYTES_PER_CORE_SECOND = 8 << 20;
+  private static final long MIN_DOWNLOAD_BYTES_PER_CORE_SECOND = 24 << 20;
 
   private final NodeRuntime runtime;
   private final KafkaConnectors kafka;

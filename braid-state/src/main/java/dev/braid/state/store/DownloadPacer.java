@@ -23,7 +23,7 @@ public final class DownloadPacer {
   private static final double MAX_RATE_FACTOR = 1.6;
 
   /** The initial rate is this multiple of the minimum. */
-  private static final int INITIAL_RATE_FACTOR = 4;
+  private static final int INITIAL_RATE_FACTOR = 2;
 
   /** Only a rate that is in use is known to be harmless, so it is at most this multiple of that. */
   private static final int MAX_USED_RATE_FACTOR = 2;
