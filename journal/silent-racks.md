@@ -54,6 +54,12 @@ A second plan of early successors also ignored the first, and chose some of the 
 The cost is in the last column: the last download ends later by that ratio, if a worker is its limit. The gain in time was not measured on real machines.
 A source that is lost in a later write goes to the worker with the fewest restores. If no earlier write had a source or sink, every worker can have many by then. For a silent rack, one plan avoids that.
 
+## A lost source on a worker without one
+
+In the [later run](rack-loss-with-real-state.md), one lost source went to a worker that had a source, and ran 2.9 s after its placement. Three went to workers without one, and took 3.5, 3.9 and 5.2 s. On the slowest, the compilers used 0.45 cores.
+So such a worker now counts as 0.7 times as fast, which is the ratio of those times. That is one run with four sources, and the change itself was not timed. The factor is above a half, so a second lost source prefers a cold
+worker to an equally busy one that restores the first. The cost is that a healthy source shares its worker with a backfill, and that the worker has two sources until rebalancing moves one.
+
 ## Sinks and their owners' racks
 
 A sink that is lost with one of its owners reads its topic back to that owner's checkpoint. Below 256 workers, owners are not grouped, so a sink has owners in nearly every rack and cannot avoid them.

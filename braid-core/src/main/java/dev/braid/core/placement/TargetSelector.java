@@ -33,6 +33,9 @@ final class TargetSelector {
    */
   private static final double FIRST_SOURCE_SPEED_FACTOR = 0.25;
 
+  /** Any other worker without a source has to compile a source's code during the backfill. */
+  private static final double COLD_SOURCE_SPEED_FACTOR = 0.7;
+
   private static final int CRITERION_COUNT = 10;
   private static final int MIN_SAMPLED_WORKER_COUNT = 512;
   private static final int SAMPLE_SIZE = 32;
@@ -94,9 +97,11 @@ final class TargetSelector {
     restoreLimits = new double[load.countWorkers()];
     for (WorkerLoad worker : workers) {
       sourceSpeedFactors[worker.getIndex()] =
-          worker.hostsSource() || worker.getTaskCount() >= meanTaskCount / 2
+          worker.hostsSource()
               ? 1
-              : FIRST_SOURCE_SPEED_FACTOR;
+              : worker.getTaskCount() >= meanTaskCount / 2
+                  ? COLD_SOURCE_SPEED_FACTOR
+                  : FIRST_SOURCE_SPEED_FACTOR;
       double limit = RESTORES_PER_WORKER * worker.computeSpareCapacity() / meanCapacity;
       restoreLimits[worker.getIndex()] = limit < 1 ? limit : Math.rint(limit);
     }

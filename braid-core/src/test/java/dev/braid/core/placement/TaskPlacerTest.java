@@ -318,6 +318,18 @@ class TaskPlacerTest extends PlacementFixture {
   }
 
   @Test
+  void lostSourcesGoToDifferentWorkersThatAlreadyRunASource() {
+    startMeasuredJob(60, 16, 600);
+    Set<Object> sourceSessionIds = countTasks(TaskKind.SOURCE, TaskPlacement::session).keySet();
+
+    revokeAndPlace(session -> session.getNode().rack().equals("rack-0"));
+
+    Map<Object, Long> sourceCounts = countTasks(TaskKind.SOURCE, TaskPlacement::session);
+    assertThat(sourceCounts.keySet()).hasSize(12).isSubsetOf(sourceSessionIds);
+    assertThat(sourceCounts.values()).containsOnly(1L, 2L);
+  }
+
+  @Test
   void fasterWorkerGetsMoreTasksOfANewJobButNoiseDoesNot() {
     addWorkers(3, 1, 2);
     reportLoad(1, SPEED, task -> 0);
