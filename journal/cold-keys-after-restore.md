@@ -41,9 +41,12 @@ These are three alternating pairs at 75 events/s a task. All processes shared fi
 With a store of 400 MB/s there was **no gain**, because the download ends after 3.5 s. Three pairs of a version without the rule for backfills had 2,849, 1,938 and 3,580 against 2,354, 2,486 and 3,746.
 Its download ended 0.5 to 1.5 s later, and events off the path were 0.2 to 0.4 s later. Those runs were not repeated with the final version.
 
+At the benchmark's default of 25,000 events/s a task, three pairs on another machine showed no change: 5,693, 3,145 and 2,779 against 2,956, 3,081 and 2,676. Its host was busy in the first of those and in the first two before the change.
+One run at 50 MB/s together with the later pacing of downloads had 2,907 for cold keys, 786 for active ones and 1,615 for a cold read.
+
 ## What stands in the way
 
-**The target of 300 ms more than an active key is missed, by 1.0 to 1.7 s.** The worst cold key follows the worst cold read, with its outage, by 0.6 to 0.9 s.
+**The target of 300 ms more than an active key is missed, by 0.9 to 1.8 s.** The worst cold key follows the worst cold read, with its outage, by 0.6 to 0.9 s.
 
 - The first lookups need 30 MB of indexes, which takes 0.6 s at 50 MB/s. Only a smaller filter or a partitioned index would shorten that.
 - In the successor's first second, GETs take 200 to 560 ms in place of 30, before the change too. New connections and cold code compete for the five cores with the store itself. That is a guess, without a profile.
