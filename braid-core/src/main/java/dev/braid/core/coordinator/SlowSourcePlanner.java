@@ -45,6 +45,9 @@ final class SlowSourcePlanner {
   /** The subscriptions and the replay of a new source, or of a recovery, delay a worker. */
   private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A burst ends on one peer after another, so the limit that it has raised lasts this long. */
+  private static final long LIMIT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   /** A longer recovery waits for something else than the sources, such as the object store. */
   private static final long MAX_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -71,6 +74,8 @@ final class SlowSourcePlanner {
 
   private record Outlier(int sessionId, String description) {}
 
+  private record Limit(long millis, long endNanos) {}
+
   private record Move(long taskKey, long startNanos) {}
 
   private final Clock clock;
@@ -80,6 +85,7 @@ final class SlowSourcePlanner {
   private final Map<Integer, Peer> peersBySession = new TreeMap<>();
   private final Map<Integer, Long> exclusionEndNanosBySession = new HashMap<>();
   private final List<Move> recentMoves = new ArrayList<>();
+  private final Map<Symptom, Limit> limits = new EnumMap<>(Symptom.class);
   private long recoveryEndNanos = Long.MIN_VALUE;
 
   SlowSourcePlanner(
@@ -149,7 +155,7 @@ final class SlowSourcePlanner {
       return outliers;
     }
     for (Symptom symptom : Symptom.values()) {
-      long limit = symptom.computeSourceLimit(sessions);
+      long limit = updateLimit(symptom, sessions, nowNanos);
       for (SessionHealth session : sessions) {
         Peer peer = Objects.requireNonNull(peersBySession.get(session.id));
         if (symptom.getValue(session.getHealth()) < limit || nowNanos < peer.settledNanos) {
@@ -163,6 +169,15 @@ final class SlowSourcePlanner {
       }
     }
     return outliers;
+  }
+
+  private long updateLimit(Symptom symptom, List<SessionHealth> peers, long nowNanos) {
+    Limit current = new Limit(symptom.computeSourceLimit(peers), nowNanos + LIMIT_LIFETIME_NANOS);
+    Limit previous = limits.getOrDefault(symptom, current);
+    boolean keepsPrevious = previous.millis() > current.millis() && nowNanos < previous.endNanos();
+    Limit limit = keepsPrevious ? previous : current;
+    limits.put(symptom, limit);
+    return limit.millis();
   }
 
   private static String describeOutlier(

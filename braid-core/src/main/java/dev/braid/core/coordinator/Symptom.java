@@ -13,9 +13,6 @@ enum Symptom {
 
   private static final int MIN_MEDIAN_MULTIPLE = 4;
 
-  /** A burst raises the peaks of most workers with sources, and ends on one after another. */
-  private static final int MIN_SOURCE_PEAK_MULTIPLE = 2;
-
   /** On a shared processor all threads wait, and those with the most work wait longest. */
   private static final int MAX_MEDIAN_LAG_MILLIS = 100;
 
@@ -85,10 +82,7 @@ enum Symptom {
 
   /** Returns the value from which one of {@code peers}, which have sources, is an outlier. */
   long computeSourceLimit(Collection<SessionHealth> peers) {
-    int[] peaks = peers.stream().mapToInt(session -> session.getPeak(this)).sorted().toArray();
-    return Math.max(
-        Math.max(sourceThreshold, (long) MIN_MEDIAN_MULTIPLE * computeMedian(peers)),
-        (long) MIN_SOURCE_PEAK_MULTIPLE * peaks[(peaks.length - 1) / 2]);
+    return Math.max(sourceThreshold, (long) MIN_MEDIAN_MULTIPLE * computeMedian(peers));
   }
 
   long getSourceConfirmationNanos() {

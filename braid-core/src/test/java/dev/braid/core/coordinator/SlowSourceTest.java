@@ -70,6 +70,18 @@ class SlowSourceTest {
   }
 
   @Test
+  void sourcesLeaveAWorkerThatStaysSlowSoonAfterABurst() {
+    TestCluster cluster = startCluster(LARGE_WORKER_COUNT, 64);
+    List<TestWorker> peers = listSourceWorkers(cluster);
+    peers.forEach(worker -> worker.prober.delayMillis = DELAY_MILLIS);
+    cluster.runFor(10_000);
+
+    peers.subList(1, peers.size()).forEach(worker -> worker.prober.delayMillis = 0);
+
+    waitUntilSourcesLeave(cluster, peers.subList(0, 1), 10_000);
+  }
+
+  @Test
   void sourceThatLoadsItsOwnWorkerStays() {
     TestCluster cluster = startCluster(LARGE_WORKER_COUNT, 32);
     TestWorker worker = listSourceWorkers(cluster).get(0);
