@@ -521,3 +521,13 @@ Each group had a second reader who did not write it, unless it says otherwise.
 | Schedules of lost input drop the sources' sent positions, so that they still test the tasks' own evidence. | As strict. The healthy cases of `TopicChangeTest` had dropped them too, and have them again. |
 | `RescaleExpiryTest.continueWith` lifts its isolation bound slightly earlier, and `LocalRecoveryChecker` lets a child's copy read its parent's prefixes. | Slightly less strict. The second is needed, because a job now continues an interrupted rescale. |
 | Tumbling views of the simulation have one owner for a key, and `HoppingBacklogIT` expects counts in place of a failed source. | As strict, but the routing of stored views has less coverage. |
+
+## Checks that changed with the moves of slow sources
+
+These have had no second reader.
+
+| Change | Verdict |
+| --- | --- |
+| The case `hypervisor` of `SlowWorkerTest` adds a thread lag of 1.2 s to its stolen time. | It had required the [bug](bugs/stolen-time-moves-timely-tasks.md). A new case requires that stolen time alone moves nothing. |
+| `ImpairedWorkerTest.tasksLeaveManySlowWorkers` slows its workers by thread lag in place of stolen time. | It is still an expected failure. With stolen time alone, the tasks should stay. |
+| `LargeClusterTest.roundTripBelowHalfASecondRelievesNobody` delays a worker with owners in place of one with a source. | As strict for owners. Sources [now leave](moving-slow-sources.md) at that delay. |

@@ -248,7 +248,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - After a recovery, a horizon [waits for a backup](simulation.md#seed-7192) that the restore budget limits, at the same priority as periodic backups. Simulation seed 7192, with 20 KiB/s, therefore converges after 80 s, and fails the limit of 60 s.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).
-- A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover.
+- A killed broker delays rows in the topic by [11 to 12 s](source-workers-among-stubs.md#a-lost-broker), of which about 9 are Kafka's own failover. [Stale leaders are not the cause](moving-slow-sources.md#a-killed-broker) of the rest.
 - Among 39,000 stub owners on saturated cores, five lost sources [ran after 4 s](source-workers-among-stubs.md#a-lost-source-worker). With a heap under 4 GB, a partition with over about 80,000 events/s sends more than four batches a second to every worker.
 - With a slow leader, a source reads from followers, but its `complete_through` [still ages](slow-sources.md#what-remains). No test on real processes reaches the response of a congested source worker.
 - `ForeignProducerFence` and the markers of a claim's acquisition only fence writers of release 0.5.0, and can go with the upgrade from it.
