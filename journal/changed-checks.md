@@ -524,7 +524,7 @@ Each group had a second reader who did not write it, unless it says otherwise.
 
 ## Checks that changed with the moves of slow sources
 
-These have had no second reader.
+A second reader has compared each with its earlier form, and agrees with these verdicts.
 
 | Change | Verdict |
 | --- | --- |
