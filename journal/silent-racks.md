@@ -81,7 +81,10 @@ Revoking and placing a rack among 2,000 workers, with 40,000 tasks, took these m
 | Before | 107 | 142 | 165 |
 | After | 106 | 139 | 187 |
 
+`stub-cluster --warm-up 15s` had only three cores, and called every such phase saturated. So its figures neither show nor refute the goal of 200 ms. From the kill to the last placement, it took 204 and 375 ms before, and 231, 298 and 310 ms after.
+
 ## What was left
 
+- **A rack without a regular worker** is still revoked after 1.8 s, or after 3.6 s if all of its workers are starved.
 - **A healthy worker was revoked after 1.05 s of silence** in the control run. No history predicts a worker's first stall, and a longer timeout would delay every recovery.
 - **Rebalancing moved the lost rack's state a second time.** The survivors have a third more tasks until the replacements take their share, and in production every task has the same size. So any choice of tasks moves as many bytes.
