@@ -45,3 +45,31 @@ It cost 48 core-hours. **All 18.0M events were exact, and P1, P2 and P5 passed. 
 | Disk threads | 0.02 / 0.07 | 0.06 / 0.45 | 0.08 / 0.37 | 0.28 / 0.91 |
 | Compilers | 0.02 / 0.02 | 0.34 / 1.17 | 0.26 / 0.88 | 0.09 / 0.28 |
 | The machine is idle | 67% | 5% | 8% | 13% |
+
+## The second run, on 11af7f26
+
+It has [paced downloads](download-pacing.md), cold rows ahead of the download, a source that reads new records beside its backfill, [one timeout for a silent rack](silent-racks.md), and no relief for stolen time alone.
+It cost 45 core-hours. **All 18.0M events were exact, and P1, P2, P4 and P5 passed. P3 held over HTTP, and failed in the topic,** for 53 of 311,000 rows and by at most 0.54 s.
+
+The runs measure all changes together, on different hosts. Here hosts stole 7 to 11% of the survivors' time after the fault, and 9% of the brokers' over the whole run. No JFR recording ran. The rack had 310 tasks, and in the first run 285.
+
+| Seconds | b6ee4b15 | ceb0a38e | 11af7f26 |
+| --- | --- | --- | --- |
+| The tasks are placed: half, and the last | 1.15 and 3.70 | 1.78 and 1.86 | 1.13 and 1.22 |
+| They have restored their metadata | 3.17 and 4.06 | 2.65 and 3.51 | 1.78 and 2.58 |
+| They publish | 6.47 and 6.82 | 6.90 and 7.06 | 2.68 and 3.17 |
+| Their downloads end | 56 and at least 76 | 42 and 89 | **61 and 96** |
+| Worst probe on the rack's path, over HTTP | 6.8 | 7.1 | 4.2 |
+| The same in the topic | 58.6 | 28.5 | 9.4 |
+| Worst off that path in the next 45 s, over HTTP and in the topic | 1.7 and 3.4 | 1.5 and 2.2 | 1.0 and 2.8 |
+| Tasks that moved without a fault | 63 | 41 | 0 |
+
+The column of b6ee4b15 is from an earlier, longer run of the same shape with four more faults.
+
+- The four lost sources ran after 1.1 to 1.8 s, where they had taken 4.8 to 7.1. Each still backfilled 226,000 to 253,000 records.
+- From 8 to 30 s the survivors were 33% idle, and their event loops waited 0.29 s a second for a core, half as long as before. That makes the median download 19 s longer.
+- **From 1 to 4 s the survivors are still saturated.** They were 5 to 17% idle, the event loops waited 0.9 to 1.4 s a second, and the store threads 3 to 4.
+  34 of the 53 late rows passed one healthy sink in that time. Its worker restored eight owners, and was 4% idle.
+- 13 other late rows passed one sink while its host stole up to 41% of its time, the worst in the first second of the load.
+- The worst row's owner published after 2.5 s, and its row took 9.4 s. Its host stole 21 to 37% meanwhile. That lookup was not profiled.
+- The hottest seller's worst delay was between 1.7 and 2.4 s.
