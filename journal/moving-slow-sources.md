@@ -4,7 +4,7 @@
 
 The rules for slow workers erred in both directions, because they moved all of a worker's tasks or none.
 
-- [With 2,001 workers](where-the-time-goes.md#what-stands-in-the-way), four source workers had 550 of the 612 late probes. Their round trips took 150 to 420 ms in place of 30. The thresholds there, 1 s throughout 10 s, were made for owners.
+- [With 2,001 workers](two-thousand-workers.md#what-stood-in-the-way), four source workers had 550 of the 612 late probes. Their round trips took 150 to 420 ms in place of 30. The thresholds there, 1 s throughout 10 s, were made for owners.
 - With 60 workers and 750 MB a task, two or three workers were relieved in each run because half of their time was stolen. That moved 3 to 7% of the tasks. Their events had been on time, and the move made their rows up to 18 s late in the topic.
 
 ## Which delay to measure

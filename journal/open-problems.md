@@ -244,7 +244,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - While the store [throttles](throttled-store.md#what-remains), reads are not paced. Deletions are never batched.
 - A job with one partition has no [connected spare](source-pool.md) for its source. In a large cluster of equal workers, a sink counts as one task at a job's start, although it can cost more than a worker's owners.
 - Three slow workers that each recover within 9 s of their relief [use up](move-budget.md#reliefs) a small cluster's reliefs for ten minutes. Without headroom, one does. No test covers the limit on load moves.
-- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3, also [that with 2,001](where-the-time-goes.md#what-stands-in-the-way).
+- [One of three runs](two-hundred-seventy-two-workers.md) on 272 workers passed P3 and P4. Every other run on 64 or more workers failed P3, also [that with 2,000](where-the-time-goes.md#what-stands-in-the-way).
 - The first events of a load took up to 3.9 s on a machine with 50 to 88% of its time [stolen](stolen-time.md). An owner's code is cold then, because a warm-up needs input.
 - After a recovery, a horizon [waits for a backup](simulation.md#seed-7192) that the restore budget limits, at the same priority as periodic backups. Simulation seed 7192, with 20 KiB/s, therefore converges after 80 s, and fails the limit of 60 s.
 - While several workers miss the store, an owner among them that needs it for a cold key [waits up to 5 minutes](stolen-time.md#an-overloaded-server-of-the-store).

@@ -73,3 +73,36 @@ The column of b6ee4b15 is from an earlier, longer run of the same shape with fou
 - 13 other late rows passed one sink while its host stole up to 41% of its time, the worst in the first second of the load.
 - The worst row's owner published after 2.5 s, and its row took 9.4 s. Its host stole 21 to 37% meanwhile. That lookup was not profiled.
 - The hottest seller's worst delay was between 1.7 and 2.4 s.
+
+## The full size, on 11af7f26
+
+[The manual](../docs/scale-runs.md#the-large-run) has the machines and the command, [performance](../docs/performance.md#scale) has the figures, and [where the time goes](where-the-time-goes.md) has the phases and the causes. It cost 686 core-hours.
+**All 1.37 billion events were exact, and P1, P2 and P5 passed. P3 and P4 failed.**
+
+The rack's state needs 39 store servers and 15 machines of its own. With at most 256 machines, that leaves 15 workers on each owners' machine in place of 13, 26 brokers in place of 32, and 34 source workers in place of 40.
+The other owners kept 1 MB, because the fullest server had to hold its share of the rack and of the backups. It ended with 7 GB free. No broker was killed, since that would excuse every probe.
+
+| Off the faults' paths | c90fb625 | 11af7f26 |
+| --- | --- | --- |
+| Timed rows that broke P3 | 753 of 630,000 | 621 of 452,000, of which 405 met one stall of the driver |
+| Median and p99 over HTTP | 324 and 776 ms | 327 and 882 ms |
+| p99 in the topics | 1,680 and 2,033 ms | 2,219 and 2,041 ms |
+| Late events of the recorder's job, over HTTP and in the topic | 2,969 and 11,864 of 2.4M | 55,561 and 29,907 of 1.7M |
+| Stolen time of the owners' machines, and of the brokers | 11 and 16% | 18 and 21% |
+
+So **this run shows no gain for P3 at this size.** The two runs differ in their shape and their hosts too, so they do not show a loss either.
+
+- At 167 s the driver's host stole 65 to 74% of its time, and its traffic nearly stopped. Reads took 4.6 s, and probes of 196 sources were late. They count as violations all the same.
+- 156 tasks, or 0.39%, moved without a fault. The planned moves were of sinks 141 times, of sources 54 times, and of owners 25 times. Hosts stole 28 to 64% of the workers that lost their sources for being slow.
+- **Recoveries after a source's move were slow,** and I attribute that to its backfill for the lost owners. A killed machine's tasks published after 12.4 s, just after 24 slow sources had moved. The rack's took 6.5 s, after one source had moved to a replacement. The run with 60 workers did not show this, because no source moved before its fault.
+- The recorder's job was late over HTTP mostly in its first 90 s, by up to 5.2 s. The cause is unknown.
+- One silent machine was revoked only after 4.1 s, and a silent source worker after 3.9 s. The others took at most 1.7 s.
+- Five workers of a replacement were revoked while they started on a machine that lost 26 to 57% to its host. The report names no healthy worker as revoked, because it sees only recoveries of tasks.
+- Coordinators refused four exit reports of two killed machines as "not signed with the cluster secret". Those workers were revoked anyway. The cause is unknown.
+
+### What the measurement lacks
+
+- The probes kept their rate: Kafka acknowledged half within 98 ms of their schedule, 99% within 2.0 s, and all within 5.8 s.
+- Only 10 of the 250 partitions of each topic were timed, so **only nine timed rows were on the rack's path.** The run with 60 workers is the better figure for cold keys in the topic.
+- The slow driver missed up to two thirds of the workers' metrics in many intervals. The downloads' end is therefore inferred from the stores' traffic.
+- Loading the rack's state before the load took 340 s, because one of its machines lost 57% to its host and fetched about 45 MB/s. The others needed at most half of that time.
