@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -104,6 +105,28 @@ class RecoveryWorkTest {
     job.runUntilRunning(job.owner);
     assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS)).isZero();
     job.assertConverges();
+  }
+
+  @Test
+  void ownerThatFailsJustAfterAMoveOfItsSourceReplaysFromTheBuffer() {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 60 * SECOND);
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(job.getMachine(ScriptedJob.SOURCE));
+    job.runWithLoad(3 * SECOND);
+    job.faults.drainWorker(
+        job.getMachine(ScriptedJob.SOURCE), job.simulation.getCluster().listCoordinators().get(0));
+    job.runUntilEpoch(ScriptedJob.SOURCE, 2);
+    job.runUntilRunning(ScriptedJob.SOURCE);
+    long previousCount = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS);
+
+    job.restartTasks(job.owner);
+    job.simulation.runFor(2 * SECOND);
+
+    long count = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS) - previousCount;
+    job.assertConverges();
+    expectFailure(
+        "A recovery soon after a source's move is slow",
+        "backfilled records",
+        () -> assertThat(count).as("backfilled records").isZero());
   }
 
   @Test
