@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Authenticates a message that travels without TLS, with an HMAC under the cluster secret. It hides
- * nothing and does not prevent replays. Only one thread may use a signer.
+ * nothing and does not prevent replays. Any number of threads may use a signer.
  */
 public final class MessageSigner {
   private static final String ALGORITHM = "HmacSHA256";
@@ -53,7 +53,8 @@ public final class MessageSigner {
         .map(mac -> message);
   }
 
-  private static byte[] computeSignature(Mac mac, byte[] message) {
+  /** A {@link Mac} has state between the two calls. */
+  private synchronized byte[] computeSignature(Mac mac, byte[] message) {
     mac.update(LABEL);
     return mac.doFinal(message);
   }
