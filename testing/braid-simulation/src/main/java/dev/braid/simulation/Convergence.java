@@ -49,8 +49,11 @@ final class Convergence {
           || checkers.getTaskFailure().getRefusalCount() >= FINAL_REFUSAL_COUNT) {
         return false;
       }
-      if (context.getNanos() > deadlineNanos) {
+      if (context.getNanos() > deadlineNanos + Simulation.EXTENDED_TIMEOUT_NANOS) {
         throw pending;
+      }
+      if (context.getNanos() > deadlineNanos) {
+        context.violations().reportViolation(pending);
       }
       simulation.runFor(POLL_INTERVAL_NANOS);
     }

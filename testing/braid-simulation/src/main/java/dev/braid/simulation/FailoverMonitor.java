@@ -36,7 +36,15 @@ public final class FailoverMonitor {
 
   private void pollClusterStates() {
     for (CoordinatorProcess coordinator : simulation.getCluster().listCoordinators()) {
-      simulation.getCheckers().getRevocation().checkState(coordinator.getClusterState());
+      simulation
+          .getContext()
+          .violations()
+          .runCheck(
+              () ->
+                  simulation
+                      .getCheckers()
+                      .getRevocation()
+                      .checkState(coordinator.getClusterState()));
     }
     simulation.getContext().scheduler().schedule(STATE_INTERVAL_NANOS, this::pollClusterStates);
   }

@@ -17,20 +17,23 @@ import dev.braid.simulation.workload.RandomWorkload;
 import dev.braid.simulation.workload.WindowShape;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of one seed, which picks the scenario, the workload and the faults.
  *
- * @param violation the first violation, or null if the seed passed
+ * @param violations the deferred violations, followed by the one that ended the run, if any
+ * @param isComplete whether the run reached its end, so that its totals were checked
  */
 public record SeedRun(
     long seed,
     long traceHash,
     long simulatedNanos,
     Coverage coverage,
-    @Nullable Violation violation) {
+    List<Violation> violations,
+    boolean isComplete) {
 
   /** The seeds from this one up to {@link #FIRST_OVERLAP_SEED} run a {@link FailoverSchedule}. */
   static final long FIRST_FAILOVER_SEED = 1_000_000_000;
@@ -101,7 +104,17 @@ public record SeedRun(
   public static SeedRun runSeed(
       long seed, @Nullable Consumer<String> output, boolean includesDetails) {
     SimulationContext context = SimulationContext.createContext(seed, output, includesDetails);
-    Violation violation = null;
+    context.violations().startDeferring();
+    return runSeed(seed, context);
+  }
+
+  /** Like {@link #runSeed(long)}, but a delay ends the run too. */
+  public static SeedRun runUntilFirstViolation(long seed) {
+    return runSeed(seed, SimulationContext.createContext(seed, null, false));
+  }
+
+  private static SeedRun runSeed(long seed, SimulationContext context) {
+    Violation fatalViolation = null;
     boolean hasAllAggregates = seed % SEEDS_PER_RUN_WITH_ALL_AGGREGATES == 0;
     boolean hasWindows =
         !erasesKeys(seed)
@@ -130,11 +143,31 @@ public record SeedRun(
       if (UnrecordedLosses.isCauseOf(found)) {
         context.coverage().countPath("run ended by a lower row after an unrecorded input loss");
       } else {
-        violation = found;
+        fatalViolation = found;
       }
     }
     return new SeedRun(
-        seed, context.trace().getHash(), context.getNanos(), context.coverage(), violation);
+        seed,
+        context.trace().getHash(),
+        context.getNanos(),
+        context.coverage(),
+        Stream.concat(
+                context.violations().listViolations().stream(), Stream.ofNullable(fatalViolation))
+            .toList(),
+        fatalViolation == null);
+  }
+
+  /**
+   * Returns the violation that ended the run, or else the first one, or null if the seed passed.
+   */
+  public @Nullable Violation violation() {
+    return violations.isEmpty() ? null : violations.get(isComplete ? 0 : violations.size() - 1);
+  }
+
+  /** Returns the messages of all violations, and whether the final totals were exact. */
+  String describeViolations() {
+    return violations.stream().map(Violation::getMessage).collect(Collectors.joining("; then "))
+        + (isComplete ? "; the run continued, and its totals are exact" : "; the run ended there");
   }
 
   private static boolean erasesKeys(long seed) {

@@ -75,6 +75,7 @@ public final class SimulateCommand implements Callable<Integer> {
     SeedRun run = SeedRun.runSeed(seed, output::println, includesDetails);
     if (run.violation() != null) {
       run.violation().printStackTrace(output);
+      output.println(run.describeViolations());
     }
     output.printf(
         "seed %d %s, trace hash %016x%n",
@@ -93,7 +94,7 @@ public final class SimulateCommand implements Callable<Integer> {
               index = nextIndex.getAndIncrement()) {
             SeedRun run = SeedRun.runSeed(firstSeed + index);
             if (summary.addRun(run) <= MAX_PRINTED_VIOLATIONS && run.violation() != null) {
-              output.println("seed " + run.seed() + ": " + run.violation().getMessage());
+              output.println("seed " + run.seed() + ": " + run.describeViolations());
             }
           }
           return true;

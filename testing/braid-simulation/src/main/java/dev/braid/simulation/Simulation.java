@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   static final long TIMEOUT_NANOS = 60 * SECOND;
 
+  /** How long a seed continues after a timeout has failed it, to tell a delay from a loss. */
+  static final long EXTENDED_TIMEOUT_NANOS = 10 * TIMEOUT_NANOS;
+
   private final Scenario scenario;
   private final SimulationContext context;
   private final IdentityJob job;
@@ -214,8 +217,14 @@ public final class Simulation {
 
   /** Runs until {@code condition} holds. It is a violation if that takes over a minute. */
   public void runUntil(String description, BooleanSupplier condition) {
-    if (!context.scheduler().runUntil(condition, TIMEOUT_NANOS)) {
-      throw new Violation(Simulation.class, "timeout while waiting until " + description);
+    if (context.scheduler().runUntil(condition, TIMEOUT_NANOS)) {
+      return;
+    }
+    Violation timeout =
+        new Violation(Simulation.class, "timeout while waiting until " + description);
+    context.violations().reportViolation(timeout);
+    if (!context.scheduler().runUntil(condition, EXTENDED_TIMEOUT_NANOS)) {
+      throw timeout;
     }
   }
 
@@ -234,7 +243,7 @@ public final class Simulation {
    * @return false if a task has instead stopped for a cause that a fault permits
    */
   public boolean runUntilConverged() {
-    MemoryChecker.checkWorkers(cluster);
+    context.violations().runCheck(() -> MemoryChecker.checkWorkers(cluster));
     return new Convergence(this).runUntilConverged();
   }
 

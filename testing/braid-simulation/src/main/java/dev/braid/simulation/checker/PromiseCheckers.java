@@ -69,7 +69,8 @@ public final class PromiseCheckers {
     neverWrong.recordDrops(droppedStages);
     neverWrong.checkPrefixes();
     if (freshness != null) {
-      freshness.checkUnsplitKeys(neverWrong::isSplit);
+      FreshnessChecker checker = freshness;
+      context.violations().runCheck(() -> checker.checkUnsplitKeys(neverWrong::isSplit));
     }
   }
 
@@ -112,6 +113,10 @@ public final class PromiseCheckers {
       // The checkers of delays would wait for events that never arrive.
       return;
     }
+    context.violations().runCheck(() -> checkDelay(observation));
+  }
+
+  private void checkDelay(Observation observation) {
     if (isolation != null) {
       isolation.checkObservation(observation);
     }

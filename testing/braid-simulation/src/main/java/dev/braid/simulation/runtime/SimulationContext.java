@@ -5,7 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one run share. */
 public record SimulationContext(
-    Scheduler scheduler, SeededRandom random, Trace trace, Coverage coverage) {
+    Scheduler scheduler,
+    SeededRandom random,
+    Trace trace,
+    Coverage coverage,
+    DeferredViolations violations) {
   /** The true wall-clock time at the start of every run. */
   public static final long START_WALL_MILLIS = 1_800_000_000_000L;
 
@@ -17,7 +21,8 @@ public record SimulationContext(
         scheduler,
         new SeededRandom(seed),
         new Trace(scheduler, output, includesDetails),
-        new Coverage());
+        new Coverage(),
+        new DeferredViolations());
   }
 
   /** Returns the true time since the start of the run. */

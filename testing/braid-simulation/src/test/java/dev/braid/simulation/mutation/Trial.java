@@ -67,7 +67,7 @@ interface Trial {
     @Override
     public Optional<AssertionError> findFailure() {
       try {
-        return Optional.ofNullable(SeedRun.runSeed(seed).violation());
+        return Optional.ofNullable(SeedRun.runUntilFirstViolation(seed).violation());
       } catch (RuntimeException crash) {
         return Optional.empty();
       }
