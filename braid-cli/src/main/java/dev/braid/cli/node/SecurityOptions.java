@@ -54,6 +54,12 @@ final class SecurityOptions {
   /** Returns null if nothing asks for a secured node. */
   @Nullable SecuritySettings readSettings(Map<String, String> environment) {
     List<Secret> secrets = SecretSource.CLUSTER_SECRET.readSecrets(clusterSecretFile, environment);
+    if (secrets.stream().anyMatch(Secret::isGuessable)) {
+      throw new CommandException(
+          "a cluster secret is a pattern or text, so anyone who can connect could guess it. Use the"
+              + " output of `openssl rand -hex 32`. To replace the secret of a running cluster, see"
+              + " Rotation in docs/security.md");
+    }
     List<Secret> adminTokens = SecretSource.ADMIN_TOKEN.readSecrets(adminTokenFile, environment);
     List<Secret> readTokens = SecretSource.READ_TOKEN.readSecrets(readTokenFile, environment);
     CertificateFiles certificate = findCertificateFiles();

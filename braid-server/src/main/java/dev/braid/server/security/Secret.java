@@ -54,6 +54,11 @@ public final class Secret {
     return MessageDigest.isEqual(candidate, value);
   }
 
+  /** Returns whether the value is a pattern or text, which an offline search would find. */
+  public boolean isGuessable() {
+    return GuessabilityCheck.isGuessable(revealValue());
+  }
+
   public String revealValue() {
     return new String(value, StandardCharsets.US_ASCII);
   }

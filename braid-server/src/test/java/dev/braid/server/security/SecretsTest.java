@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.security.KeyPairGenerator;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +33,43 @@ class SecretsTest {
         .isThrownBy(() -> Secret.parseList(format.formatted(VALUE), "the-file"))
         .withMessageContaining("the-file")
         .withMessageNotContaining("0123456789");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa",
+        "0123456789abcdef0123456789abcdef",
+        "12345678901234567890123456789012",
+        "abcdefghijklmnopqrstuvwxyzABCDEF",
+        "qwertyuiopasdfghjklzxcvbnm123456",
+        "00000000-0000-0000-0000-000000000001",
+        "deadbeefdeadbeefdeadbeefdeadbeef",
+        "changemechangemechangemechangeme",
+        "my-super-secret-cluster-password",
+        "correcthorsebatterystaplesecrets",
+        "braid_production_cluster_secret_2024",
+        "REPLACE_THIS_WITH_A_RANDOM_SECRET_VALUE",
+        "ThisIsTheSecretOfOurProductionCluster1"
+      })
+  void patternOrTextIsGuessable(String value) {
+    assertThat(Secret.parseList(value, "test").get(0).isGuessable()).isTrue();
+  }
+
+  @Test
+  void shortestRandomValuesAreNotGuessable() {
+    Random random = new Random(1);
+    byte[] bytes = new byte[24];
+    for (int index = 0; index < 20_000; index++) {
+      random.nextBytes(bytes);
+      assertThat(
+              List.of(
+                  HexFormat.of().formatHex(bytes, 0, 16),
+                  Base64.getEncoder().encodeToString(bytes),
+                  Base64.getUrlEncoder().encodeToString(bytes),
+                  UUID.nameUUIDFromBytes(bytes).toString()))
+          .noneMatch(GuessabilityCheck::isGuessable);
+    }
   }
 
   @Test

@@ -47,7 +47,7 @@ class ClusterStartIT {
     Path caFile = directory.resolve("ca.pem");
     BraidScript node =
         plain
-            .withVariable("BRAID_CLUSTER_SECRET", "s".repeat(32))
+            .withVariable("BRAID_CLUSTER_SECRET", "7c1e94b0d35fa8267e09c4b1f3a5d862")
             .withVariable("BRAID_ADMIN_TOKEN", token);
     Files.writeString(caFile, node.runCommand("ca-certificate").expectSuccess());
     BraidScript secured =

@@ -125,7 +125,7 @@ class FencingIT {
   void exitIsProvedOnASecuredCluster(@TempDir Path directory) throws IOException {
     BraidScript node =
         new BraidScript(directory)
-            .withVariable("BRAID_CLUSTER_SECRET", "s".repeat(32))
+            .withVariable("BRAID_CLUSTER_SECRET", "7c1e94b0d35fa8267e09c4b1f3a5d862")
             .withVariable("BRAID_ADMIN_TOKEN", "a".repeat(32));
     Path caFile = directory.resolve("ca.pem");
     Files.writeString(caFile, node.runCommand("ca-certificate").expectSuccess());

@@ -185,7 +185,7 @@ class ScaleRunIT {
             "--partitions=3",
             "--sellers=1000");
     return openProgram(directory.resolve("braid/scripts/scale-run"))
-        .withVariable("BRAID_CLUSTER_SECRET", "0123456789abcdef".repeat(4))
+        .withVariable("BRAID_CLUSTER_SECRET", "7c1e94b0d35fa8267e09c4b1f3a5d862")
         .withVariable("BRAID_ADMIN_TOKEN", "fedcba9876543210".repeat(4))
         .withVariable("AWS_ACCESS_KEY_ID", "scale-test")
         .withVariable("AWS_SECRET_ACCESS_KEY", "scale-test-secret")

@@ -24,7 +24,7 @@ class SecuredDashboardIT {
     Path caFile = directory.resolve("ca.pem");
     BraidScript node =
         new BraidScript(directory)
-            .withVariable("BRAID_CLUSTER_SECRET", "s".repeat(32))
+            .withVariable("BRAID_CLUSTER_SECRET", "7c1e94b0d35fa8267e09c4b1f3a5d862")
             .withVariable("BRAID_ADMIN_TOKEN", ADMIN_TOKEN)
             .withVariable("BRAID_READ_TOKEN", READ_TOKEN);
     Files.writeString(caFile, node.runCommand("ca-certificate").expectSuccess());
