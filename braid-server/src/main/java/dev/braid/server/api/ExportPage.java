@@ -34,7 +34,7 @@ final class ExportPage {
   private static final int TARGET_REPLY_BYTES = 2 << 20;
 
   private final LocalTasks tasks;
-  private final int loopIndex;
+  private final Request request;
   private final JobTopology job;
   private final int view;
   private final ViewCodec codec;
@@ -67,7 +67,7 @@ final class ExportPage {
             ? IntStream.range(0, job.parallelism().aggregateCount()).toArray()
             : new KeyRouter(job).listPrefixOwners(selection.prefix());
     this.tasks = tasks;
-    this.loopIndex = request.loopIndex();
+    this.request = request;
     this.job = job;
     this.view = view;
     this.codec = codec;
@@ -86,6 +86,7 @@ final class ExportPage {
     // The limiter counts four copies of these bytes. The reply's buffer, which doubles, makes as
     // many.
     return limiter.runRead(
+        request,
         selection == null
             ? ReadLimiter.estimateHeapBytes(0, TARGET_REPLY_BYTES)
             : ReadLimiter.estimateHeapBytes(rowLimit, rowLimit * selection.prefix().length),
@@ -113,7 +114,7 @@ final class ExportPage {
             selection);
     var unused =
         tasks
-            .readPage(loopIndex, request)
+            .readPage(this.request.loopIndex(), request)
             .thenAccept(page -> handlePage(page, deadlineNanos))
             .whenComplete(
                 (ignored, failure) -> {

@@ -55,6 +55,7 @@ final class PrefixRead {
             ? DEFAULT_RANKED_ROW_COUNT
             : (int) Request.parseLong("limit", limit, 1, RankingPlan.MAX_LIMIT);
     return limiter.runRead(
+        request,
         ReadLimiter.estimateHeapBytes(rowCount, rowCount * selection.prefix().length),
         eviction -> {
           CompletableFuture<Optional<PageResult>> result = new CompletableFuture<>();

@@ -76,6 +76,7 @@ final class ReadForwarder implements Router.Handler {
     try {
       return (read.isRepetition() ? workerLimiters.repetitions : workerLimiters.reads)
           .runRead(
+              request,
               1,
               eviction ->
                   client

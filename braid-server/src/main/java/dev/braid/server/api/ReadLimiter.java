@@ -2,6 +2,7 @@ package dev.braid.server.api;
 
 import dev.braid.core.read.ReadEviction;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.http.Request;
 import dev.braid.server.http.Response;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -119,6 +120,16 @@ final class ReadLimiter {
       releaseReservation(reservation);
       throw failure;
     }
+  }
+
+  /** Like {@link #runRead(long, Read)}, but an eviction of {@code request} evicts the read too. */
+  CompletableFuture<Response> runRead(Request request, long cost, Read read) {
+    return runRead(
+        cost,
+        eviction -> {
+          var unused = request.eviction().thenAccept(eviction::complete);
+          return read.startRead(eviction);
+        });
   }
 
   private void admitRead(long cost, @Nullable Eviction reservation) {

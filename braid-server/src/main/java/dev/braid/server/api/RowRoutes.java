@@ -156,6 +156,7 @@ final class RowRoutes {
             refusal ->
                 refusal.hasStatus(HttpResponseStatus.SERVICE_UNAVAILABLE)
                     ? limiter.runRead(
+                        request,
                         ReadLimiter.estimateHeapBytes(1, request.body().length),
                         eviction ->
                             waitForView(
@@ -236,6 +237,7 @@ final class RowRoutes {
       return CompletableFuture.completedFuture(formatter.apply(List.of()));
     }
     return limiter.runRead(
+        request.http(),
         heapBytes,
         eviction ->
             tasks
@@ -268,6 +270,7 @@ final class RowRoutes {
     }
     LastWindows windows = new LastWindows(range, keySegments, request.codec());
     return limiter.runRead(
+        request.http(),
         ReadLimiter.estimateHeapBytes(range.windowCount(), windows.measureKeyBytes()),
         eviction -> {
           List<byte[]> keys = windows.encodeKeys();
@@ -287,6 +290,7 @@ final class RowRoutes {
     MergedRead read =
         new MergedRead(request.job(), request.view(), range, oldestKeys, SystemClock.INSTANCE);
     return limiter.runRead(
+        request.http(),
         heapBytes + read.estimateSliceBytes(),
         eviction ->
             read.readRows(
@@ -330,6 +334,7 @@ final class RowRoutes {
       Function<ReadResult, Response> formatter) {
     long timeoutMillis = getTimeoutMillis(request.http());
     return limiter.runRead(
+        request.http(),
         ReadLimiter.estimateHeapBytes(1, key.length),
         eviction ->
             tasks

@@ -66,6 +66,7 @@ final class TopRead {
 
   CompletableFuture<Response> readRows(LocalTasks tasks, ReadLimiter limiter, long timeoutMillis) {
     return limiter.runRead(
+        request,
         ReadLimiter.estimateHeapBytes(rowCount, 0),
         eviction ->
             tasks

@@ -2,9 +2,9 @@ package dev.braid.server.http;
 
 import dev.braid.base.memory.MemoryArea;
 import dev.braid.base.memory.MemoryBudget;
-import dev.braid.server.runtime.ByteBudget;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.SocketAcceptor;
+import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.security.NodeTls;
 import dev.braid.server.security.SecuritySettings;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads HTTP connections over event loops. It ends when those loops close. */
@@ -33,7 +34,7 @@ public final class HttpServer {
       MemoryBudget.forHeap(HEAP_BYTES).getLimitBytes(MemoryArea.REQUESTS);
 
   /** For requests, and again for replies. Handling them takes several times their size. */
-  private static final long BUDGET_BYTES =
+  static final long BUDGET_BYTES =
       Math.max(MAX_BODY_BYTES, Math.min(4L * MAX_BODY_BYTES, REQUEST_MEMORY_BYTES / 2));
 
   /** One connection's buffers can take 256 KiB, of direct memory that the heap's size limits. */
@@ -44,23 +45,30 @@ public final class HttpServer {
   private final Router router;
   private final AccessGuard guard;
   private final @Nullable NodeTls tls;
-  private final ByteBudget bodyBudget = new ByteBudget(BUDGET_BYTES);
-  private final ByteBudget largeReplyBudget = new ByteBudget(BUDGET_BYTES);
+  private final ClientBudget bodyBudget;
+  private final ClientBudget largeReplyBudget;
   private int nextLoopIndex;
 
-  private HttpServer(
-      List<EventLoop> loops, Router router, AccessGuard guard, @Nullable NodeTls tls) {
+  HttpServer(
+      List<EventLoop> loops,
+      Router router,
+      AccessGuard guard,
+      @Nullable NodeTls tls,
+      LongSupplier nanoClock) {
     this.loops = loops;
     this.router = router;
     this.guard = guard;
     this.tls = tls;
+    bodyBudget = new ClientBudget(BUDGET_BYTES, nanoClock);
+    largeReplyBudget = new ClientBudget(BUDGET_BYTES, nanoClock);
   }
 
   /** Serves {@code router} without TLS and tokens. {@code acceptor} must be bound to loopback. */
   public static void start(
       SocketAcceptor acceptor, String advertisedAddress, List<EventLoop> loops, Router router) {
-    HttpServer server = new HttpServer(loops, router, new OriginGuard(advertisedAddress), null);
-    acceptor.startAccepting(MAX_CONNECTION_COUNT, server::registerConnection);
+    new HttpServer(
+            loops, router, new OriginGuard(advertisedAddress), null, SystemClock.INSTANCE::getNanos)
+        .acceptConnections(acceptor, MAX_CONNECTION_COUNT);
   }
 
   /** Serves {@code router} over TLS, to nodes and to the bearers of tokens. */
@@ -68,12 +76,16 @@ public final class HttpServer {
       SocketAcceptor acceptor, NodeTls tls, List<EventLoop> loops, Router router) {
     SecuritySettings settings = tls.getSettings();
     TokenGuard guard = new TokenGuard(settings.adminTokens(), settings.readTokens());
-    HttpServer server = new HttpServer(loops, router, guard, tls);
+    new HttpServer(loops, router, guard, tls, SystemClock.INSTANCE::getNanos)
+        .acceptConnections(acceptor, MAX_CONNECTION_COUNT);
+  }
+
+  void acceptConnections(SocketAcceptor acceptor, int connectionLimit) {
     acceptor.startAccepting(
-        MAX_CONNECTION_COUNT,
+        connectionLimit,
         channel -> {
           acceptor.markUnauthenticated(channel);
-          server.registerConnection(channel);
+          registerConnection(channel);
         });
   }
 
@@ -97,7 +109,12 @@ public final class HttpServer {
     if (tls != null) {
       channel.pipeline().addLast(new PlaintextRefusal(), tls.createHttpHandler());
     }
-    AccessGuard connectionGuard = tls == null ? guard : new NodeExemption(channel, guard);
+    AccessGuard peerGuard = tls == null ? guard : new NodeExemption(channel, guard);
+    AccessGuard connectionGuard =
+        (headers, requiredAccess) -> {
+          peerGuard.checkHeaders(headers, requiredAccess);
+          SocketAcceptor.recordRequest(channel, requiredAccess);
+        };
     channel
         .pipeline()
         .addLast(

@@ -1,6 +1,5 @@
 package dev.braid.server.http;
 
-import dev.braid.server.runtime.SocketAcceptor;
 import dev.braid.server.security.NodeTls;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -27,6 +26,5 @@ final class NodeExemption implements AccessGuard {
     if (!isNode) {
       clientGuard.checkHeaders(headers, requiredAccess);
     }
-    SocketAcceptor.markAuthenticated(channel);
   }
 }

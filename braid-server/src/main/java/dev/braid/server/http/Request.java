@@ -1,14 +1,26 @@
 package dev.braid.server.http;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A complete request that has matched a route.
  *
  * @param loopIndex the index of the event loop that serves the connection and calls the handler
+ * @param eviction completes if others need the memory of this request, which must then stop waiting
  */
-public record Request(Route route, RequestTarget target, byte[] body, int loopIndex) {
+public record Request(
+    Route route,
+    RequestTarget target,
+    byte[] body,
+    int loopIndex,
+    CompletableFuture<Boolean> eviction) {
+  /** Creates a request that is never evicted. */
+  public Request(Route route, RequestTarget target, byte[] body, int loopIndex) {
+    this(route, target, body, loopIndex, new CompletableFuture<>());
+  }
+
   /** Returns the path segment that the route's pattern calls {@code placeholder}. */
   public String getSegment(String placeholder) {
     return target.segments().get(route.indexOfPlaceholder(placeholder));

@@ -1,7 +1,6 @@
 package dev.braid.server.http;
 
 import dev.braid.base.bytes.ByteWriter;
-import dev.braid.server.runtime.ByteBudget;
 import dev.braid.server.runtime.FatalErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -40,18 +39,23 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       HttpException.ofUnavailable("the node is handling too many large requests").getResponse();
 
   private final ResponseQueue responses;
-  private final ByteBudget bodyBudget;
+  private final ClientBudget bodyBudget;
   private final Function<HttpRequest, Router.Dispatcher> router;
 
   /** The request in progress. Null between requests, and while a refused body is discarded. */
   private @Nullable HttpRequest head;
 
   private Router.@Nullable Dispatcher dispatcher;
+
+  /** Null until the request in progress has bytes that count against the budget. */
+  private ClientBudget.@Nullable Reservation reservation;
+
+  private CompletableFuture<Boolean> eviction = new CompletableFuture<>();
   private ByteWriter body = new ByteWriter(0);
 
   RequestReader(
       ResponseQueue responses,
-      ByteBudget bodyBudget,
+      ClientBudget bodyBudget,
       Function<HttpRequest, Router.Dispatcher> router) {
     this.responses = responses;
     this.bodyBudget = bodyBudget;
@@ -78,7 +82,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       }
       responses.closeAfterReplies();
     } else if (request != null && message instanceof HttpContent content) {
-      handleContent(request, content);
+      handleContent(context, request, content);
     } else if (request != null) {
       handleHead(context, request);
     }
@@ -95,7 +99,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    bodyBudget.release(takeBody().length);
+    discardBody();
   }
 
   @Override
@@ -110,6 +114,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
       // A node closes a connection only when it has abandoned its request.
       context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     }
+    eviction = new CompletableFuture<>();
     boolean expectsContinue = HttpUtil.is100ContinueExpected(request);
     try {
       dispatcher = router.apply(request);
@@ -126,7 +131,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void handleContent(HttpRequest request, HttpContent content) {
+  private void handleContent(
+      ChannelHandlerContext context, HttpRequest request, HttpContent content) {
     ByteBuf chunk = content.content();
     if (chunk.isReadable()) {
       int length = chunk.readableBytes();
@@ -134,45 +140,75 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         refuseRequest(request, describeOversizedBody(), false);
         return;
       }
-      if (!bodyBudget.tryReserve(length)) {
+      if (!tryReserveBytes(context, request, length)) {
         refuseRequest(request, OVERLOADED, false);
         return;
       }
       body.writeBytes(ByteBufUtil.getBytes(chunk), 0, length);
     }
     if (content instanceof LastHttpContent) {
-      dispatchRequest(request);
+      dispatchRequest(context, request);
     }
   }
 
-  private void dispatchRequest(HttpRequest request) {
+  private void dispatchRequest(ChannelHandlerContext context, HttpRequest request) {
     int targetBytes = request.uri().length() < LONG_TARGET_BYTES ? 0 : request.uri().length();
-    if (targetBytes > 0 && !bodyBudget.tryReserve(targetBytes)) {
+    if (targetBytes > 0 && !tryReserveBytes(context, request, targetBytes)) {
       refuseRequest(request, OVERLOADED, false);
       return;
     }
     Router.Dispatcher selected = Objects.requireNonNull(dispatcher);
-    byte[] completeBody = takeBody();
-    CompletableFuture<Response> reply = selected.dispatchRequest(completeBody);
-    int reservedBytes = targetBytes + completeBody.length;
-    if (reservedBytes > 0) {
-      reply.thenRun(() -> bodyBudget.release(reservedBytes));
+    ClientBudget.Reservation reserved = reservation;
+    CompletableFuture<Response> reply = selected.dispatchRequest(takeBody(), eviction);
+    if (reserved != null) {
+      reply.thenRun(reserved::releaseBytes);
     }
-    responses.addReply(request, reply, !HttpUtil.isKeepAlive(request));
+    responses.addReply(
+        request, selected.route().requiredAccess(), reply, !HttpUtil.isKeepAlive(request));
+  }
+
+  private boolean tryReserveBytes(
+      ChannelHandlerContext context, HttpRequest request, int byteCount) {
+    if (reservation == null) {
+      CompletableFuture<Boolean> requestEviction = eviction;
+      reservation =
+          bodyBudget.createReservation(
+              Objects.requireNonNull(dispatcher).route().requiredAccess(),
+              () -> context.executor().execute(() -> evictRequest(request, requestEviction)));
+    }
+    return reservation.tryAddBytes(byteCount);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two requests of a connection can be equal.
+  private void evictRequest(HttpRequest request, CompletableFuture<Boolean> requestEviction) {
+    if (head == request) {
+      refuseRequest(request, OVERLOADED, false);
+    } else {
+      requestEviction.complete(true);
+    }
   }
 
   private void refuseRequest(HttpRequest request, Response refusal, boolean closesConnection) {
-    bodyBudget.release(takeBody().length);
+    discardBody();
     responses.addReply(
         request,
+        Access.PUBLIC,
         CompletableFuture.completedFuture(refusal),
         closesConnection || !HttpUtil.isKeepAlive(request));
+  }
+
+  private void discardBody() {
+    if (reservation != null) {
+      reservation.releaseBytes();
+    }
+    var unused = takeBody();
   }
 
   /** Ends the request in progress and returns its body, which is still reserved in the budget. */
   private byte[] takeBody() {
     head = null;
     dispatcher = null;
+    reservation = null;
     byte[] bytes = body.toByteArray();
     if (bytes.length > 0) {
       body = new ByteWriter(0);

@@ -1,11 +1,12 @@
 package dev.braid.server.http;
 
 import dev.braid.server.http.ResponseEncoder.Framing;
-import dev.braid.server.runtime.ByteBudget;
+import dev.braid.server.runtime.SocketAcceptor;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one connection's replies. The next request is decoded only once the socket has accepted
@@ -19,11 +20,11 @@ final class ResponseQueue {
 
   private final Channel channel;
   private final PausableRequestDecoder decoder;
-  private final ByteBudget largeReplyBudget;
+  private final ClientBudget largeReplyBudget;
   private boolean hasPendingReply;
   private boolean isClosing;
 
-  ResponseQueue(Channel channel, PausableRequestDecoder decoder, ByteBudget largeReplyBudget) {
+  ResponseQueue(Channel channel, PausableRequestDecoder decoder, ClientBudget largeReplyBudget) {
     this.channel = channel;
     this.decoder = decoder;
     this.largeReplyBudget = largeReplyBudget;
@@ -35,13 +36,14 @@ final class ResponseQueue {
   }
 
   /** Queues {@code reply}, which completes normally on any thread. */
-  void addReply(HttpRequest head, CompletableFuture<Response> reply, boolean isLast) {
+  void addReply(
+      HttpRequest head, Access access, CompletableFuture<Response> reply, boolean isLast) {
     hasPendingReply = true;
     isClosing |= isLast;
     decoder.pauseDecoding();
     Framing framing = Framing.of(head, isLast);
     HttpMethod method = head.method();
-    reply.thenAccept(response -> writeReply(reserveReply(method, response), framing));
+    reply.thenAccept(response -> reserveAndWriteReply(method, access, response, framing));
   }
 
   /** Closes the connection once the pending reply is written. */
@@ -52,31 +54,41 @@ final class ResponseQueue {
     }
   }
 
-  private Response reserveReply(HttpMethod method, Response reply) {
+  private void reserveAndWriteReply(
+      HttpMethod method, Access access, Response reply, Framing framing) {
     int sizeBytes = reply.body().length;
-    return sizeBytes < LARGE_REPLY_BYTES || largeReplyBudget.tryReserve(sizeBytes)
-        ? reply
-        : HttpException.ofDiscardedReply(
-                method, "too many large replies are waiting for their clients")
-            .getResponse();
-  }
-
-  private void writeReply(Response reply, Framing framing) {
-    if (!channel.eventLoop().inEventLoop()) {
-      channel.eventLoop().execute(() -> writeReply(reply, framing));
+    if (sizeBytes < LARGE_REPLY_BYTES) {
+      writeReply(reply, framing, null);
       return;
     }
-    int sizeBytes = reply.body().length;
+    ClientBudget.Reservation reservation =
+        largeReplyBudget.createReservation(access, () -> SocketAcceptor.abortConnection(channel));
+    writeReply(
+        reservation.tryAddBytes(sizeBytes)
+            ? reply
+            : HttpException.ofDiscardedReply(
+                    method, "too many large replies are waiting for their clients")
+                .getResponse(),
+        framing,
+        reservation);
+  }
+
+  private void writeReply(
+      Response reply, Framing framing, ClientBudget.@Nullable Reservation reservation) {
+    if (!channel.eventLoop().inEventLoop()) {
+      channel.eventLoop().execute(() -> writeReply(reply, framing, reservation));
+      return;
+    }
     // A write to a closed channel fails, and so releases the reservation too.
     channel
         .writeAndFlush(ResponseEncoder.encodeReply(channel.alloc(), reply, framing))
-        .addListener(write -> finishReply(sizeBytes, write.isSuccess()));
+        .addListener(write -> finishReply(reservation, write.isSuccess()));
   }
 
-  private void finishReply(int sizeBytes, boolean isWritten) {
+  private void finishReply(ClientBudget.@Nullable Reservation reservation, boolean isWritten) {
     hasPendingReply = false;
-    if (sizeBytes >= LARGE_REPLY_BYTES) {
-      largeReplyBudget.release(sizeBytes);
+    if (reservation != null) {
+      reservation.releaseBytes();
     }
     if (isWritten && !isClosing) {
       decoder.resumeDecoding();

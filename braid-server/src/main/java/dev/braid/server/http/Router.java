@@ -39,9 +39,12 @@ public final class Router {
     entries.add(new Entry(route, handler));
   }
 
-  /** Answers a request once its body is complete. The future always completes normally. */
-  interface Dispatcher {
-    CompletableFuture<Response> dispatchRequest(byte[] body);
+  /** Answers a request once its body is complete. */
+  record Dispatcher(Route route, Handler handler, RequestTarget target, int loopIndex) {
+    /** The returned future always completes normally. */
+    CompletableFuture<Response> dispatchRequest(byte[] body, CompletableFuture<Boolean> eviction) {
+      return callHandler(handler, new Request(route, target, body, loopIndex, eviction));
+    }
   }
 
   /**
@@ -60,7 +63,7 @@ public final class Router {
           guard.checkHeaders(head.headers(), route.requiredAccess());
         }
         route.checkParameters(target);
-        return body -> callHandler(entry.handler(), new Request(route, target, body, loopIndex));
+        return new Dispatcher(route, entry.handler(), target, loopIndex);
       }
     }
     throw new HttpException("no route matches", describeMismatch(method, target));

@@ -10,8 +10,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -33,11 +31,13 @@ public final class SocketAcceptor {
   /** How many evicted connections may still be open, because their loops have yet to close them. */
   private static final int MAX_CLOSING_COUNT = 256;
 
+  /** This part of the connections can be in their handshakes without evicting each other. */
+  private static final int HANDSHAKE_SHARE_DIVISOR = 8;
+
   private static final AttributeKey<SocketAcceptor> ACCEPTOR =
       AttributeKey.valueOf(SocketAcceptor.class.getName());
 
-  /** Oldest first. Guarded by {@code this}. */
-  private final Set<Channel> evictableConnections = new LinkedHashSet<>();
+  private final EvictionOrder<Channel> evictableConnections = new EvictionOrder<>();
 
   private final ServerSocketChannel channel = new NioServerSocketChannel();
   private final AtomicInteger connectionCount = new AtomicInteger();
@@ -73,8 +73,8 @@ public final class SocketAcceptor {
 
   /**
    * Passes each new connection to {@code onAccept}, which registers it with a loop. While {@code
-   * connectionLimit} are open, a new one evicts the oldest unauthenticated or half-closed one, or
-   * else is closed at once.
+   * connectionLimit} are open, a new one evicts another in the {@link EvictionOrder}, or is closed
+   * at once if none is evictable.
    */
   public void startAccepting(int connectionLimit, Consumer<Channel> onAccept) {
     channel.pipeline().addLast(new AcceptHandler(connectionLimit, initializer.andThen(onAccept)));
@@ -82,37 +82,53 @@ public final class SocketAcceptor {
   }
 
   /** Lets a new connection evict {@code connection}, until {@link #markAuthenticated}. */
-  public synchronized void markUnauthenticated(Channel connection) {
+  public void markUnauthenticated(Channel connection) {
     connection.attr(ACCEPTOR).set(this);
-    evictableConnections.add(connection);
+    addEvictable(connection, EvictionOrder.UNAUTHENTICATED);
   }
 
+  /** Ends the eviction of {@code connection}. */
   public static void markAuthenticated(Channel connection) {
     SocketAcceptor acceptor = connection.attr(ACCEPTOR).getAndSet(null);
     if (acceptor != null) {
-      acceptor.removeEvictable(connection);
+      acceptor.evictableConnections.removeConnection(connection);
     }
   }
 
-  private synchronized void removeEvictable(Channel connection) {
-    evictableConnections.remove(connection);
+  /**
+   * Records an authorized request. The connection stays evictable, but only while no other {@code
+   * category} has more connections.
+   */
+  public static void recordRequest(Channel connection, Enum<?> category) {
+    SocketAcceptor acceptor = connection.attr(ACCEPTOR).get();
+    if (acceptor != null) {
+      acceptor.evictableConnections.moveConnection(connection, category);
+    }
   }
 
-  private boolean tryEvictConnection() {
-    Channel oldest;
-    synchronized (this) {
-      if (evictableConnections.isEmpty()) {
-        return false;
-      }
-      oldest = evictableConnections.iterator().next();
-      evictableConnections.remove(oldest);
-    }
-    // From the first handler, because the TLS handler would wait for a peer that does not read.
-    ChannelHandlerContext firstHandler = oldest.pipeline().firstContext();
+  /** Closes from the first handler, because TLS would wait for a peer that does not read. */
+  public static void abortConnection(Channel connection) {
+    ChannelHandlerContext firstHandler = connection.pipeline().firstContext();
     if (firstHandler != null) {
       firstHandler.close();
     }
-    return true;
+  }
+
+  private void addEvictable(Channel connection, Object category) {
+    Object client =
+        connection.remoteAddress() instanceof InetSocketAddress address
+            ? address.getAddress()
+            : connection;
+    evictableConnections.addConnection(connection, category, client);
+  }
+
+  private boolean tryEvictConnection(int connectionLimit) {
+    Channel evicted =
+        evictableConnections.pollConnection(connectionLimit / HANDSHAKE_SHARE_DIVISOR);
+    if (evicted != null) {
+      abortConnection(evicted);
+    }
+    return evicted != null;
   }
 
   /** A client that has ended its output may still wait for a reply, but has usually gone. */
@@ -120,11 +136,9 @@ public final class SocketAcceptor {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof ChannelInputShutdownEvent && context.channel().isOpen()) {
-        synchronized (SocketAcceptor.this) {
-          // A pipelined request with a token must not end the eviction.
-          context.channel().attr(ACCEPTOR).set(null);
-          evictableConnections.add(context.channel());
-        }
+        // A pipelined request with a token must not end the eviction.
+        context.channel().attr(ACCEPTOR).set(null);
+        addEvictable(context.channel(), EvictionOrder.HALF_CLOSED);
       }
       context.fireUserEventTriggered(event);
     }
@@ -144,7 +158,8 @@ public final class SocketAcceptor {
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel connection = (Channel) message;
       int excessCount = connectionCount.get() - connectionLimit;
-      if (excessCount >= MAX_CLOSING_COUNT || (excessCount >= 0 && !tryEvictConnection())) {
+      if (excessCount >= MAX_CLOSING_COUNT
+          || (excessCount >= 0 && !tryEvictConnection(connectionLimit))) {
         long nowNanos = SystemClock.INSTANCE.getNanos();
         if (nowNanos >= nextLogNanos) {
           nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
@@ -161,7 +176,7 @@ public final class SocketAcceptor {
           .addListener(
               closed -> {
                 connectionCount.decrementAndGet();
-                removeEvictable(connection);
+                evictableConnections.removeConnection(connection);
               });
     }
 

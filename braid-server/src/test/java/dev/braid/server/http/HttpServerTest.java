@@ -12,13 +12,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpServerTest {
+  private static final int CONNECTION_LIMIT = 16;
+
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final Semaphore startedPolls = new Semaphore(0);
+  private final List<Socket> clients = new ArrayList<>();
   @AutoClose private final EventLoop loop = EventLoop.start("http", SystemClock.INSTANCE);
   @AutoClose private final Socket socket = new Socket();
 
@@ -55,6 +64,18 @@ class HttpServerTest {
         Route.ofCommand(HttpMethod.POST, "/large").withBodyFields("text"),
         request -> CompletableFuture.completedFuture(Response.ofText("x".repeat(20_000))));
     router.addRoute(Route.ofQuery(HttpMethod.GET, "/never"), request -> new CompletableFuture<>());
+    router.addRoute(
+        Route.ofAdminQuery(HttpMethod.GET, "/huge"),
+        request -> CompletableFuture.completedFuture(Response.ofText("x".repeat(70_000_000))));
+    router.addRoute(
+        Route.ofQuery(HttpMethod.POST, "/poll").withBodyFields("text"),
+        request -> {
+          startedPolls.release();
+          return request.eviction().thenApply(isEvicted -> Response.ofText("[evicted]"));
+        });
+    router.addRoute(
+        Route.ofQuery(HttpMethod.POST, "/batch").withBodyFields("text"),
+        request -> CompletableFuture.completedFuture(Response.ofText("[batch]")));
     AtomicInteger version = new AtomicInteger();
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/version").withParameters("delay_ms"),
@@ -65,9 +86,85 @@ class HttpServerTest {
                     request.getLongParameter("delay_ms", 0, 1_000), TimeUnit.MILLISECONDS)));
     SocketAcceptor acceptor =
         SocketAcceptor.bind(loop, new InetSocketAddress(NetUtil.LOCALHOST4, 0));
-    HttpServer.start(acceptor, "proxy.example:80", List.of(loop), router);
+    new HttpServer(List.of(loop), router, new OriginGuard("proxy.example:80"), null, nowNanos::get)
+        .acceptConnections(acceptor, CONNECTION_LIMIT);
     socket.connect(acceptor.getBoundAddress());
     socket.setSoTimeout(30_000);
+  }
+
+  @AfterEach
+  void closeClients() throws IOException {
+    for (Socket client : clients) {
+      client.close();
+    }
+  }
+
+  @Test
+  void closedConnectionsWithPipelinedPollsLockOutNobody() throws Exception {
+    sendText(formatPost(0));
+    assertThat(readStatus(socket)).isEqualTo("200");
+    for (int index = 0; index < 3 * CONNECTION_LIMIT; index++) {
+      Socket client = openClient(formatPost("/poll", 0).repeat(2));
+      assertThat(startedPolls.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      client.close();
+    }
+
+    assertThat(readStatus(openClient(formatGet("/echo/a")))).isEqualTo("200");
+    assertThat(exchangeText(formatPost(3))).endsWith("[3]");
+  }
+
+  @Test
+  void idleConnectionsOfAReaderLockOutNobody() throws IOException {
+    for (int index = 0; index < 3 * CONNECTION_LIMIT; index++) {
+      assertThat(readStatus(openClient(formatGet("/echo/a")))).isEqualTo("200");
+    }
+
+    assertThat(exchangeText(formatPost(3))).endsWith("[3]");
+  }
+
+  @Test
+  void unreadReplyOfAReaderIsEvictedByACommandAtOnceAndByAReadLater() throws IOException {
+    Socket first = openClient(formatGet("/large/70000000"));
+    assertThat(readStatus(first)).isEqualTo("200");
+    assertThat(readStatus(openClient(formatPost("/large", 0)))).isEqualTo("200");
+    assertThat(first.getInputStream().transferTo(OutputStream.nullOutputStream()))
+        .isLessThan(70_000_000);
+
+    assertThat(readStatus(openClient(formatGet("/large/70000000")))).isEqualTo("200");
+    nowNanos.addAndGet(ClientBudget.MIN_EVICTION_AGE_NANOS);
+    assertThat(readStatus(openClient(formatGet("/large/20000")))).isEqualTo("200");
+  }
+
+  @Test
+  void bodiesOfWaitingPollsAreEvicted() throws Exception {
+    for (long byteCount = 0; byteCount < HttpServer.BUDGET_BYTES; ) {
+      int length = (int) Math.min(HttpServer.MAX_BODY_BYTES, HttpServer.BUDGET_BYTES - byteCount);
+      var unused = openClient(formatPost("/poll", length));
+      assertThat(startedPolls.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      byteCount += length;
+    }
+    assertThat(readStatus(openClient(formatPost("/batch", 3)))).isEqualTo("503");
+    nowNanos.addAndGet(ClientBudget.MIN_EVICTION_AGE_NANOS);
+
+    assertThat(readStatus(openClient(formatPost("/batch", 3)))).isEqualTo("200");
+    assertThat(readStatus(clients.get(0))).isEqualTo("200");
+  }
+
+  @Test
+  void incompleteBodyIsEvictedWithARefusal() throws Exception {
+    String request = formatPost("/batch", 2);
+    sendText(formatPost("/batch", 0) + request.substring(0, request.length() - 1));
+    assertThat(readStatus(socket)).isEqualTo("200");
+    for (long byteCount = 0; byteCount < HttpServer.BUDGET_BYTES; ) {
+      int length = (int) Math.min(HttpServer.MAX_BODY_BYTES, HttpServer.BUDGET_BYTES - byteCount);
+      var unused = openClient(formatPost("/poll", length - 1));
+      assertThat(startedPolls.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      byteCount += length;
+    }
+
+    assertThat(readStatus(openClient(formatPost(1 << 20)))).isEqualTo("200");
+    assertThat(listStatuses(exchangeText("x" + formatGet("/echo/a"))))
+        .containsExactly("503", "200");
   }
 
   @ParameterizedTest
@@ -142,7 +239,7 @@ class HttpServerTest {
   void commandWhoseLargeReplyIsRefusedMayTakeEffect() throws IOException {
     try (Socket stalled = new Socket()) {
       stalled.connect(socket.getRemoteSocketAddress());
-      stalled.getOutputStream().write(formatGet("/large/70000000").getBytes(ISO_8859_1));
+      stalled.getOutputStream().write(formatGet("/huge").getBytes(ISO_8859_1));
       assertThat(stalled.getInputStream().read()).isEqualTo('H');
 
       String reply = exchangeText("POST /large HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
@@ -252,7 +349,25 @@ class HttpServerTest {
   }
 
   private static String formatPost(int length) {
-    return "POST /count HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n" + "x".repeat(length);
+    return formatPost("/count", length);
+  }
+
+  private static String formatPost(String path, int length) {
+    return "POST %s HTTP/1.1\r\nContent-Length: %d\r\n\r\n".formatted(path, length)
+        + "x".repeat(length);
+  }
+
+  private Socket openClient(String requests) throws IOException {
+    Socket client = new Socket();
+    clients.add(client);
+    client.connect(socket.getRemoteSocketAddress());
+    client.setSoTimeout(30_000);
+    client.getOutputStream().write(requests.getBytes(ISO_8859_1));
+    return client;
+  }
+
+  private static String readStatus(Socket client) throws IOException {
+    return new String(client.getInputStream().readNBytes(12), ISO_8859_1).replace("HTTP/1.1 ", "");
   }
 
   private static List<String> listStatuses(String replies) {
