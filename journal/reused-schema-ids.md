@@ -9,17 +9,27 @@ A job stores each id's schema for good (R1). A registry that is reset numbers it
 | Option | Outcome |
 | --- | --- |
 | Only at an update | It misses a reset under the same URL. It is kept, because it refuses the move before any record is affected. |
-| After each fetch, before its records are decoded | Exact while the registry answers, since a record cannot precede its schema. But a source fetches many times a second, so a job would send the registry about as many requests as it sends Kafka, and add their latency to every row. The registry is shared with the producers. Not built. |
-| Every 5 s for each id in use, and before the first record after a pause | Chosen. A restarted source and an id that was idle are checked before any record. An id that changes under continuous input is misread until the next check, and the failure says so. |
+| Every 5 s for each id in use, and before the first record after a pause | Built first. An id that changed under continuous input was misread until the next check, so the job published wrong rows before it stopped. |
+| After each fetch, before its records are decoded | Exact while the registry answers, since a record cannot precede its schema. But a job would send the registry about as many requests as it sends Kafka, and a backlog would get one fetch for each answer. |
+| Records wait for a check that began after they existed, and share it | Chosen. A fetch response names the partition's end, so one check covers a whole backlog and all partitions of an event loop. Checks of one id start at least 250 ms apart. |
 
-The last case remains a known issue, with the expected failure `AvroScheduleTest.idThatIsReusedBetweenTwoChecksStopsTheSourceBeforeItsRecord`. So does a reuse while no worker reaches the registry, because a job has to continue through such an outage.
+The interval trades latency for the registry's load, which it shares with the producers. Live records wait about 125 ms on average, and the registry gets up to four requests a second for each id in use and event loop, where it got 0.2.
+
+## While the registry does not answer
+
+A worker that gets no answer has the same records and the same stored schema whether or not the id was reused, so it can only wait or go on. Waiting would stop every Avro job, and its recoveries, for each outage of the registry,
+which the manual promises not to do. Producers cannot register a schema during an outage either, so a misreading needs a registry that they reach and the worker does not.
+The source keeps the last unchecked value of each id, repeats the check every 5 s, and fails if that value fits the registry's other schema.
+`AvroScheduleTest.idThatIsReusedWhileTheRegistryIsUnreachableStopsTheSourceBeforeItsRecord` is the expected failure.
+
+A slow registry is no outage. The timeout is twice the duration of the last answer, and at least 2 s.
 
 ## What an independent test found
 
 The first version let a record wait whenever its id's last check had begun 7 s ago. The waits were serial, so with 12 ids and a registry at 1.2 s each wait outdated the next id, and the source read one record for each request.
-Now an id in use is checked by a timer, only the first record after a pause waits, and all waits share a budget of a tenth of the time.
+Now a check stays valid for all records that preceded it, and the checks of all ids in use start together. The same stall returned once in development: an id that was idle for 5 s was forgotten with its check, while the reader still waited for other ids.
 
-It also checked only when a further record came, so a misread burst was never reported. The timer now runs once more after the last record, and the check tests that record against the registry's schema.
+It also checked only when a further record came, so a misread burst was never reported. Now no record precedes its check.
 A JSON or Protobuf schema under the id had matched every record, which failed recoveries. It is now no conflict. `SchemaIdChecksTest` has these cases.
 
 ## Which records stop

@@ -6,8 +6,10 @@
 
 **Cause.** Nothing compared a stored schema with the registry.
 
-**Fix.** An update to such a registry is refused, and sources compare the ids that they read. [The design](../reused-schema-ids.md) has the options, and the interval that remains.
+**First fix.** An update to such a registry is refused, and sources compared the ids that they read every 5 s. Records between the change and the next check were still counted with the wrong fields.
 
-**Test.** `AvroScheduleTest.reusedIdStopsTheSourceBeforeItsRecord` with a mutation, `WriterSchemaTest.encodingDependsOnlyOnWhatDecodingUses`, and `AvroIT`.
+**Fix.** A record waits for a comparison that began after it was written. [The design](../reused-schema-ids.md) has the options, and why a registry that the worker cannot reach remains.
 
-**Cost.** One request every 5 s for each id that an event loop is reading, and one round trip before the first record after a pause of 7 s.
+**Test.** `AvroScheduleTest.idThatIsReusedJustAfterACheckStopsTheSourceBeforeItsRecord`, which was an expected failure, `SchemaIdChecksTest`, `WriterSchemaTest.encodingDependsOnlyOnWhatDecodingUses`, and `AvroIT`.
+
+**Cost.** Live Avro records wait up to 250 ms and one or two answers of the registry. The registry gets up to four requests a second for each id that an event loop is reading.

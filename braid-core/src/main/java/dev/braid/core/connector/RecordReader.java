@@ -32,6 +32,11 @@ public interface RecordReader {
     return BatchChecksum.NONE;
   }
 
+  /** Returns an offset that the partition is known to have reached, or 0. It makes no request. */
+  default long getKnownEndOffset() {
+    return 0;
+  }
+
   /** Returns why the reader's fetches are failing, or null if the last one has succeeded. */
   default @Nullable InputStall findStall() {
     return null;

@@ -31,6 +31,10 @@ final class ResolvingReader implements RecordReader {
   /** The rest of the last batch, which starts with a record that has a schema id. */
   private @Nullable RecordBatch pending;
 
+  // The records before checkedEndOffset existed before the start of check number firstCheck.
+  private long checkedEndOffset;
+  private long firstCheck;
+
   private boolean isClosed;
 
   ResolvingReader(
@@ -52,6 +56,9 @@ final class ResolvingReader implements RecordReader {
     RecordBatch batch = pending != null ? pending : reader.pollBatch();
     if (batch == null) {
       return null;
+    }
+    if (idChecks != null && batch.toOffset() > checkedEndOffset) {
+      startCheckedRange(idChecks, batch);
     }
     ReadableRange range = findReadableRange(batch);
     if (idChecks != null) {
@@ -113,6 +120,16 @@ final class ResolvingReader implements RecordReader {
     }
   }
 
+  /** One check of each id covers a whole backlog. */
+  private void startCheckedRange(SchemaIdChecks checks, RecordBatch batch) {
+    Runnable extendRange =
+        () -> checkedEndOffset = Math.max(checkedEndOffset, reader.getKnownEndOffset());
+    checkedEndOffset = batch.toOffset();
+    extendRange.run();
+    firstCheck = checks.subscribeToNextCheck(onResolved, extendRange);
+    checks.prefetchChecks(firstCheck);
+  }
+
   /** Requests what the first record after the range waits for. */
   private ReadableRange findReadableRange(RecordBatch batch) {
     WriterSchemas schemas = WriterSchemas.NONE;
@@ -149,9 +166,11 @@ final class ResolvingReader implements RecordReader {
       int start = batch.valueStarts()[index];
       int length = batch.valueLengths()[index];
       if (RegistryPrefix.hasSchemaId(bytes, start, length)
-          && recordedIds.add(readSchemaId(batch, index))) {
+          && recordedIds.add(readSchemaId(batch, index))
+          && checks.isUnanswered(readSchemaId(batch, index), firstCheck)) {
         checks.recordValue(
             readSchemaId(batch, index),
+            firstCheck,
             onResolved,
             batch.offsets()[index],
             bytes,
@@ -166,11 +185,10 @@ final class ResolvingReader implements RecordReader {
     if (schema == null) {
       resolver.requestSchema(id, onResolved);
     }
-    return idChecks != null
-            && schema instanceof WriterSchema.Parsed parsed
-            && !idChecks.pollCheck(id, parsed, onResolved)
-        ? null
-        : schema;
+    if (idChecks == null || !(schema instanceof WriterSchema.Parsed parsed)) {
+      return schema;
+    }
+    return idChecks.pollCheck(id, parsed, firstCheck, onResolved) ? schema : null;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.avro.WriterSchema;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,73 +16,90 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the stored schemas that one event loop uses for a topic with the registry's, because a
- * registry that is reset or replaced reuses ids. A registry that fails or lacks an id changes
- * nothing. See journal/reused-schema-ids.md.
+ * registry that is reset or replaced reuses ids. A schema is registered before its first record is
+ * written, so a check covers the records that existed at its start. Checks are numbered in the
+ * order of their starts. See journal/reused-schema-ids.md.
  */
 final class SchemaIdChecks {
-  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(7);
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** Between the starts of two checks of one id, which limits the registry's load. */
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A shorter wait would mostly end before the registry's answer. */
-  private static final long MIN_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** Records wait for at most this part of the time, however many ids they have. */
-  private static final int WAIT_DIVISOR = 10;
-
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_SAMPLE_BYTES = 16 << 10;
 
-  /** A record that was passed on unchecked. {@code value} is null if it is too large to keep. */
-  private record Sample(Runnable reader, long offset, byte @Nullable [] value) {}
+  /**
+   * A record that was passed on unchecked, and that check {@code firstCheck} or a later one covers.
+   * {@code value} is null if it is too large to keep.
+   */
+  private record Sample(Runnable reader, long firstCheck, long offset, byte @Nullable [] value) {}
 
   private final SchemaEnvironment environment;
   private final RegistryTopic topic;
 
   /** The ids that are in use or have a conflict. */
-  private final Map<Integer, CheckedId> ids = new HashMap<>();
+  private final Map<Integer, CheckedId> ids = new LinkedHashMap<>();
 
   private final Map<Runnable, String> failuresByReader = new HashMap<>();
+  private final Map<Runnable, Runnable> startListenersByReader = new LinkedHashMap<>();
+  private long nextCheck = 1;
 
-  /** The time for which records may wait is a part of the time since this instant. */
-  private long waitBudgetStartNanos = Long.MIN_VALUE;
+  /** Follows the duration of the last answer, so that records wait for a slow registry too. */
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-  /** Whether the last check that has ended took longer than records may wait. */
-  private boolean isRegistrySlow;
+  /**
+   * Whether a check has exceeded its timeout, and none has been answered or failed in time since.
+   */
+  private boolean isRegistrySilent;
 
   SchemaIdChecks(SchemaEnvironment environment, RegistryTopic topic) {
     this.environment = environment;
     this.topic = topic;
   }
 
-  /**
-   * Returns false while the first records of {@code id} after a pause wait for its check, and runs
-   * {@code reader} at the end of that. An id in use is checked at intervals, and nothing waits.
-   */
-  boolean pollCheck(int id, WriterSchema.Parsed stored, Runnable reader) {
-    CheckedId checked = ids.computeIfAbsent(id, CheckedId::new);
-    if (!checked.isActive) {
-      checked.isActive = true;
-      checked.startWait();
-      checked.startCheck(stored);
-    }
-    checked.isUsed = true;
-    checked.lastUseNanos = getNanos();
-    if (checked.isWaiting) {
-      checked.waiters.add(reader);
-    }
-    return !checked.isWaiting;
+  /** Returns the number of the next check, and runs {@code beforeStart} just before its start. */
+  long subscribeToNextCheck(Runnable reader, Runnable beforeStart) {
+    startListenersByReader.put(reader, beforeStart);
+    return nextCheck;
   }
 
-  /** Takes the last value of {@code id} that {@code reader} has passed on, for the next check. */
-  void recordValue(int id, Runnable reader, long offset, byte[] bytes, int start, int end) {
-    CheckedId checked = ids.get(id);
-    if (checked != null && checked.conflict == null) {
-      checked.sample =
-          new Sample(
-              reader,
-              offset,
-              end - start > MAX_SAMPLE_BYTES ? null : Arrays.copyOfRange(bytes, start, end));
+  /** Requests the checks of all ids in use together, so that their waits do not add up. */
+  void prefetchChecks(long firstCheck) {
+    for (CheckedId checked : ids.values()) {
+      if (checked.isInUse()) {
+        checked.requestCheck(firstCheck);
+      }
     }
+  }
+
+  /**
+   * Returns false until a check of {@code id} with the number {@code firstCheck} or a higher one
+   * has ended, and runs {@code reader} then. Nothing waits for a silent registry.
+   */
+  boolean pollCheck(int id, WriterSchema.Parsed stored, long firstCheck, Runnable reader) {
+    CheckedId checked = ids.computeIfAbsent(id, unused -> new CheckedId(id, stored));
+    checked.requestCheck(firstCheck);
+    checked.lastUseNanos = getNanos();
+    if (checked.endedCheck >= firstCheck || checked.isOverdue || isRegistrySilent) {
+      return true;
+    }
+    checked.waiters.add(reader);
+    return false;
+  }
+
+  /**
+   * Returns whether the records that need {@code firstCheck} pass without the registry's answer.
+   */
+  boolean isUnanswered(int id, long firstCheck) {
+    CheckedId checked = ids.get(id);
+    return checked != null && checked.conflict == null && checked.answeredCheck < firstCheck;
+  }
+
+  /** Keeps the last value of an {@link #isUnanswered} id for the registry's next answer. */
+  void recordValue(
+      int id, long firstCheck, Runnable reader, long offset, byte[] bytes, int start, int end) {
+    byte[] value = end - start > MAX_SAMPLE_BYTES ? null : Arrays.copyOfRange(bytes, start, end);
+    Objects.requireNonNull(ids.get(id)).sample = new Sample(reader, firstCheck, offset, value);
   }
 
   /** Returns the registry's last schema for {@code id} if it differs from the stored one. */
@@ -99,12 +117,13 @@ final class SchemaIdChecks {
   }
 
   String describeConflict(int id, long offset) {
-    return "The record at offset %d of topic '%s' has schema id %d, for which the registry %s now has another schema than the job has stored. Records with that id may have been misread since its last check. Restore the registry's ids, or submit a new job with a start_from"
+    return "The record at offset %d of topic '%s' has schema id %d, for which the registry %s now has another schema than the job has stored. Records with that id may have been misread while the registry did not answer. Restore the registry's ids, or submit a new job with a start_from"
         .formatted(offset, topic.topic(), id, topic.registryUrl());
   }
 
   void cancelRequests(Runnable reader) {
     failuresByReader.remove(reader);
+    startListenersByReader.remove(reader);
     for (CheckedId checked : ids.values()) {
       checked.waiters.remove(reader);
       if (checked.sample != null && checked.sample.reader.equals(reader)) {
@@ -119,49 +138,59 @@ final class SchemaIdChecks {
 
   private final class CheckedId {
     private final int id;
+    private final WriterSchema.Parsed stored;
     private final Set<Runnable> waiters = new LinkedHashSet<>();
-
-    /** False during a pause of the id, when no check is running or scheduled. */
-    private boolean isActive;
-
     private WriterSchema.@Nullable Parsed conflict;
     private @Nullable Sample sample;
+    private long startedCheck;
+    private long endedCheck;
+    private long answeredCheck;
 
-    /** Whether a reader has used the id since the start of the last check. */
-    private boolean isUsed;
+    /** The lowest number of a check that covers all requests so far. */
+    private long requestedCheck;
+
+    /** Whether the last check is running, or has started within {@link #MIN_INTERVAL_NANOS}. */
+    private boolean isBusy;
+
+    /** Whether the running check has exceeded its timeout. */
+    private boolean isOverdue;
 
     private long lastUseNanos;
-    private boolean isWaiting;
-    private long waitStartNanos;
 
-    CheckedId(int id) {
+    CheckedId(int id, WriterSchema.Parsed stored) {
       this.id = id;
+      this.stored = stored;
     }
 
-    void startWait() {
-      waitStartNanos = getNanos();
-      waitBudgetStartNanos =
-          Math.max(waitBudgetStartNanos, waitStartNanos - WAIT_DIVISOR * MAX_WAIT_NANOS);
-      long budgetNanos = (waitStartNanos - waitBudgetStartNanos) / WAIT_DIVISOR;
-      isWaiting = budgetNanos >= MIN_WAIT_NANOS && !isRegistrySlow;
-      if (isWaiting) {
-        environment.timer().scheduleAction(budgetNanos, this::endWait);
+    boolean isInUse() {
+      return getNanos() - lastUseNanos < IDLE_TIMEOUT_NANOS;
+    }
+
+    void requestCheck(long firstCheck) {
+      requestedCheck = Math.max(requestedCheck, firstCheck);
+      if (!isBusy && startedCheck < requestedCheck) {
+        startCheck();
       }
     }
 
-    void startCheck(WriterSchema.Parsed expected) {
+    private void startCheck() {
+      startListenersByReader.values().forEach(Runnable::run);
+      startListenersByReader.clear();
       long startNanos = getNanos();
-      Sample checkedSample = sample;
-      isUsed = false;
+      long check = nextCheck++;
+      startedCheck = check;
+      isBusy = true;
+      environment.timer().scheduleAction(timeoutNanos, () -> handleTimeout(check));
       Callback<WriterSchema> comparison =
           Callback.of(
               registered -> {
-                compareSchemas(expected, registered);
-                // A later record may have been written after the registry's answer.
-                sample = Objects.equals(sample, checkedSample) ? null : sample;
-                finishCheck(expected, startNanos);
+                compareSchemas(stored, registered);
+                finishCheck(startNanos, /* isAnswered= */ true);
               },
-              failure -> finishCheck(expected, startNanos));
+              failure ->
+                  finishCheck(
+                      startNanos,
+                      failure instanceof SchemaException refusal && refusal.isRefusal()));
       environment
           .registry()
           .requestSchema(
@@ -189,37 +218,66 @@ final class SchemaIdChecks {
       }
     }
 
-    private void finishCheck(WriterSchema.Parsed expected, long startNanos) {
-      isRegistrySlow = getNanos() - startNanos >= MAX_WAIT_NANOS;
-      endWait();
-      long untilPauseNanos = Math.max(0, lastUseNanos + PAUSE_NANOS - getNanos());
+    private void handleTimeout(long check) {
+      if (endedCheck < check) {
+        isOverdue = true;
+        isRegistrySilent = true;
+        List.copyOf(ids.values()).forEach(CheckedId::notifyWaiters);
+      }
+    }
+
+    private void finishCheck(long startNanos, boolean isAnswered) {
+      endedCheck = startedCheck;
+      if (isAnswered) {
+        answeredCheck = startedCheck;
+        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 2 * (getNanos() - startNanos));
+        sample = sample != null && sample.firstCheck > answeredCheck ? sample : null;
+      }
+      isRegistrySilent = isOverdue && !isAnswered;
+      isOverdue = false;
       environment
           .timer()
           .scheduleAction(
-              Math.min(INTERVAL_NANOS, untilPauseNanos), () -> continueChecks(expected));
+              Math.max(0, startNanos + MIN_INTERVAL_NANOS - getNanos()), this::continueChecks);
+      notifyWaiters();
     }
 
-    private void continueChecks(WriterSchema.Parsed expected) {
-      if (isUsed) {
-        startCheck(expected);
+    private void continueChecks() {
+      isBusy = false;
+      if (startedCheck < requestedCheck) {
+        startCheck();
+      } else {
+        scheduleIdleTimeout(startedCheck);
+      }
+    }
+
+    private void scheduleIdleTimeout(long lastCheck) {
+      environment.timer().scheduleAction(IDLE_TIMEOUT_NANOS, () -> handleIdleTimeout(lastCheck));
+    }
+
+    private void handleIdleTimeout(long lastCheck) {
+      if (startedCheck != lastCheck) {
         return;
       }
-      isActive = false;
-      sample = null;
-      if (conflict == null) {
+      if (sample != null) {
+        startCheck();
+      } else if (isInUse() || coversWaitingReader()) {
+        scheduleIdleTimeout(lastCheck);
+      } else if (conflict == null) {
         ids.remove(id);
       }
     }
 
-    private void endWait() {
-      if (isWaiting) {
-        isWaiting = false;
-        waitBudgetStartNanos =
-            Math.min(
-                getNanos(), waitBudgetStartNanos + WAIT_DIVISOR * (getNanos() - waitStartNanos));
-        List.copyOf(waiters).forEach(Runnable::run);
-        waiters.clear();
-      }
+    /** A reader that waits for other ids would otherwise repeat each check for each record. */
+    private boolean coversWaitingReader() {
+      return ids.values().stream()
+          .anyMatch(other -> !other.waiters.isEmpty() && other.requestedCheck <= endedCheck);
+    }
+
+    private void notifyWaiters() {
+      List<Runnable> notified = List.copyOf(waiters);
+      waiters.clear();
+      notified.forEach(Runnable::run);
     }
   }
 }

@@ -9,10 +9,14 @@ import dev.braid.base.runtime.BackgroundExecutor;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.Clock;
 import dev.braid.core.avro.WriterSchema;
+import dev.braid.core.connector.RecordBatch;
+import dev.braid.core.connector.RecordReader;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,61 +30,113 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::nanos));
   private final AtomicInteger wakeCount = new AtomicInteger();
-  private final Runnable reader = wakeCount::incrementAndGet;
   private StoredSchema registered = StoredSchema.ofSchema("\"long\"");
   private long latencyNanos = MILLISECONDS.toNanos(5);
+  private boolean isAvailable = true;
+  private int requestCount;
   private long nowNanos;
-  private final SchemaIdChecks checks =
-      new SchemaIdChecks(
+  private final SchemaCache cache = new SchemaCache(1L << 30);
+  private final SchemaResolver resolver =
+      new SchemaResolver(
           new SchemaEnvironment(
-              /* store= */ null,
-              (topic, id, callback) ->
-                  scheduleAction(latencyNanos, () -> callback.handleSuccess(registered)),
-              /* cache= */ null,
-              this,
-              this,
-              this::scheduleAction),
+              /* store= */ null, this::requestSchema, cache, this, this, this::scheduleAction),
+          "job",
+          "job",
           new RegistryTopic("http://registry.invalid", "events"));
+  private final Input input = new Input();
+  private final RecordReader reader =
+      new ResolvingReader(input, resolver, resolver.getIdChecks(), wakeCount::incrementAndGet);
+  private long passedOffset;
 
   /** One record is due each 10 ms, and the ids alternate. */
   @ParameterizedTest
-  @CsvSource({"12, 1200", "100, 150", "5000, 150"})
-  void slowRegistryDelaysRecordsForATenthOfTheTime(int idCount, int latencyMillis) {
+  @CsvSource({"1, 5, 60", "12, 1200, 400", "100, 150, 100", "5000, 5, 100"})
+  void readerKeepsUpWithItsInput(int idCount, int latencyMillis, int maxLagCount) {
     latencyNanos = MILLISECONDS.toNanos(latencyMillis);
-    int recordCount = 0;
+    input.idCount = idCount;
 
     for (int step = 0; step < 10_000; step++) {
-      recordCount += checks.pollCheck(recordCount % idCount, STORED, reader) ? 1 : 0;
-      advanceTime(MILLISECONDS.toNanos(10));
+      input.endOffset++;
+      readFor(MILLISECONDS.toNanos(10));
     }
 
-    assertThat(recordCount).isGreaterThan(8000);
+    assertThat(input.endOffset - passedOffset).isLessThan(maxLagCount);
+    assertThat(requestCount).isLessThanOrEqualTo(idCount * (4 * 100 + 1));
+  }
+
+  @Test
+  void oneCheckCoversABacklog() {
+    input.endOffset = 1000;
+
+    readFor(MILLISECONDS.toNanos(20));
+
+    assertThat(passedOffset).isEqualTo(1000);
+    assertThat(requestCount).isEqualTo(1);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {5, 2500})
-  void reuseIsReportedAfterTheLastRecord(int latencyMillis) {
+  void reuseStopsTheReaderBeforeItsRecord(int latencyMillis) {
     latencyNanos = MILLISECONDS.toNanos(latencyMillis);
-    passRecordAfterChange(StoredSchema.ofSchema("\"int\""));
 
-    assertThatThrownBy(() -> checks.checkPassedRecords(reader)).hasMessageContaining("offset 17");
-    assertThat(wakeCount).as("after the first wait, and for the failure").hasValue(2);
+    assertThatThrownBy(() -> readRecordAfterChange(StoredSchema.ofSchema("\"int\"")))
+        .hasMessageContaining("offset 1 ");
+    assertThat(passedOffset).isEqualTo(1);
+  }
+
+  @Test
+  void checkThatPrecedesARecordDoesNotCoverIt() {
+    latencyNanos = MILLISECONDS.toNanos(100);
+    input.endOffset = 1;
+    readFor(MILLISECONDS.toNanos(50));
+    registered = StoredSchema.ofSchema("\"int\"");
+    input.endOffset = 2;
+
+    assertThatThrownBy(() -> readFor(SECONDS.toNanos(1))).hasMessageContaining("offset 1 ");
+    assertThat(passedOffset).isEqualTo(1);
+  }
+
+  @Test
+  void silentRegistryDelaysRecordsOnce() {
+    latencyNanos = SECONDS.toNanos(5);
+    isAvailable = false;
+    input.endOffset = 1;
+    readFor(MILLISECONDS.toNanos(2100));
+
+    for (int step = 0; step < 100; step++) {
+      input.endOffset++;
+      readFor(MILLISECONDS.toNanos(200));
+      assertThat(passedOffset).isEqualTo(input.endOffset);
+    }
+  }
+
+  @Test
+  void reuseDuringAnOutageIsReportedAfterIt() {
+    isAvailable = false;
+    readRecordAfterChange(StoredSchema.ofSchema("\"int\""));
+    isAvailable = true;
+    wakeCount.set(0);
+
+    advanceTime(SECONDS.toNanos(6));
+
+    assertThat(wakeCount).hasValue(1);
+    assertThatThrownBy(reader::pollBatch).hasMessageContaining("offset 1 ");
   }
 
   @Test
   void schemaOfAnotherFormatIsNoConflict() {
-    passRecordAfterChange(StoredSchema.ofRejection("has type JSON"));
+    readRecordAfterChange(StoredSchema.ofRejection("has type JSON"));
 
-    checks.checkPassedRecords(reader);
-    assertThat(checks.findConflict(1)).isNull();
+    assertThat(passedOffset).isEqualTo(2);
+    assertThat(resolver.getIdChecks().findConflict(0)).isNull();
   }
 
   @Test
   void recordThatDoesNotFitTheOtherSchemaIsNoFailure() {
-    passRecordAfterChange(StoredSchema.ofSchema("\"double\""));
+    readRecordAfterChange(StoredSchema.ofSchema("\"double\""));
 
-    checks.checkPassedRecords(reader);
-    assertThat(checks.findConflict(1)).isNotNull();
+    assertThat(passedOffset).isEqualTo(2);
+    assertThat(resolver.getIdChecks().findConflict(0)).isNotNull();
   }
 
   @Override
@@ -98,13 +154,31 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
     BackgroundExecutor.runWork(work, callback).run();
   }
 
-  private void passRecordAfterChange(StoredSchema changed) {
-    assertThat(checks.pollCheck(1, STORED, reader)).isFalse();
-    advanceTime(SECONDS.toNanos(3));
+  private void readRecordAfterChange(StoredSchema changed) {
+    input.endOffset = 1;
+    readFor(SECONDS.toNanos(3));
     registered = changed;
-    assertThat(checks.pollCheck(1, STORED, reader)).isTrue();
-    checks.recordValue(1, reader, 17, new byte[] {2}, 0, 1);
-    advanceTime(SECONDS.toNanos(20));
+    input.endOffset = 2;
+    readFor(SECONDS.toNanos(20));
+  }
+
+  private void readFor(long durationNanos) {
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      for (RecordBatch batch = reader.pollBatch(); batch != null; batch = reader.pollBatch()) {
+        passedOffset = batch.toOffset();
+      }
+      advanceTime(MILLISECONDS.toNanos(5));
+    }
+  }
+
+  private void requestSchema(RegistryTopic topic, int id, Callback<StoredSchema> callback) {
+    requestCount++;
+    StoredSchema answer = registered;
+    scheduleAction(
+        latencyNanos,
+        isAvailable
+            ? () -> callback.handleSuccess(answer)
+            : () -> callback.handleFailure(new SchemaException("the registry is down")));
   }
 
   private void scheduleAction(long delayNanos, Runnable action) {
@@ -119,5 +193,43 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
       timer.action().run();
     }
     nowNanos = endNanos;
+  }
+
+  /** Returns one record in each batch. */
+  private final class Input implements RecordReader {
+    int idCount = 1;
+    long endOffset;
+    private long nextOffset;
+
+    @Override
+    public @Nullable RecordBatch pollBatch() {
+      if (nextOffset == endOffset) {
+        return null;
+      }
+      long offset = nextOffset++;
+      int id = (int) (offset % idCount);
+      if (offset < idCount) {
+        cache.addSchema("job", id, STORED);
+      }
+      byte[] value = ByteBuffer.allocate(6).put((byte) 0).putInt(id).put((byte) 2).array();
+      return new RecordBatch(
+          offset,
+          nextOffset,
+          0,
+          1,
+          new long[] {offset},
+          new long[1],
+          new byte[][] {value},
+          new int[1],
+          new int[] {value.length});
+    }
+
+    @Override
+    public long getKnownEndOffset() {
+      return endOffset;
+    }
+
+    @Override
+    public void close() {}
   }
 }

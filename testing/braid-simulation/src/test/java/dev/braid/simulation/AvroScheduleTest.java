@@ -124,7 +124,7 @@ class AvroScheduleTest {
   }
 
   @Test
-  void idThatIsReusedBetweenTwoChecksStopsTheSourceBeforeItsRecord() {
+  void idThatIsReusedJustAfterACheckStopsTheSourceBeforeItsRecord() {
     produceAllSchemas();
     job.simulation.getCheckers().getScope().removeBound();
     job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
@@ -132,12 +132,24 @@ class AvroScheduleTest {
     registry.reuseIds();
     job.produceKeyEvents(BLOCK_SIZE);
 
+    job.simulation.runUntil("the source stops", () -> job.getState(SOURCE) == TaskState.FAILED);
+    assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5 * BLOCK_SIZE);
+  }
+
+  @Test
+  void idThatIsReusedWhileTheRegistryIsUnreachableStopsTheSourceBeforeItsRecord() {
+    produceAllSchemas();
+    job.simulation.getCheckers().getScope().removeBound();
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+
+    registry.setAvailable(false);
+    registry.reuseIds();
+    job.produceKeyEvents(BLOCK_SIZE);
+
     ExpectedFailure.expectFailure(
-        "A reused schema id is noticed only at its next check",
+        "A schema id that is reused while the registry is unreachable is misread",
         "but its source rejected 8",
-        () ->
-            job.simulation.runUntil(
-                "the source stops", () -> job.getState(SOURCE) == TaskState.FAILED));
+        () -> job.simulation.runFor(10 * SECOND));
   }
 
   @Test

@@ -108,6 +108,16 @@ final class KafkaRecordReader implements RecordReader {
   }
 
   @Override
+  public long getKnownEndOffset() {
+    lock.lock();
+    try {
+      return prefetcher == null ? 0 : prefetcher.getLastStableOffset();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
   public @Nullable InputStall findStall() {
     lock.lock();
     try {

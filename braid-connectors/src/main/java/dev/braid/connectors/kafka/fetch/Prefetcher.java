@@ -42,6 +42,7 @@ final class Prefetcher {
   private final PartitionFetcher fetcher;
   private final Runnable onAvailable;
   private volatile boolean isClosed;
+  private volatile long lastStableOffset;
 
   // The following fields are for the client thread only.
   private RequestClass fetchClass = RequestClass.CATCH_UP_FETCH;
@@ -139,6 +140,10 @@ final class Prefetcher {
     return isClosed;
   }
 
+  long getLastStableOffset() {
+    return lastStableOffset;
+  }
+
   FetchBudget.Share getShare() {
     return share;
   }
@@ -186,6 +191,7 @@ final class Prefetcher {
 
   private Response recordResponse(FetchedRecords records, HedgedFetcher.Response response) {
     long stableOffset = response.data().lastStableOffset();
+    lastStableOffset = stableOffset;
     fetchSize.recordResponse(records, stableOffset, wasPaused);
     lagLog.recordResponse(response.broker(), records, stableOffset, fetchStartNanos);
     return new Response(records, response.memory());

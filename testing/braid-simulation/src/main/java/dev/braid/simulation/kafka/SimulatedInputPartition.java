@@ -178,6 +178,11 @@ final class SimulatedInputPartition implements InputPartition {
     }
 
     @Override
+    public long getKnownEndOffset() {
+      return log.getStableOffset();
+    }
+
+    @Override
     public void close() {
       isClosed = true;
       kafka.recordClosed(this);
