@@ -39,8 +39,11 @@ public record StartLoss(
       return "the exact expired_count of the windows that end by "
           + Instant.ofEpochMilli(horizonMillis);
     }
-    if (cause == Diagnosis.Kind.DIVERGED && toOffset == 0) {
-      return "the published events that Kafka lost, in any partition";
+    if (cause == Diagnosis.Kind.DIVERGED) {
+      return toOffset == 0
+          ? "the published events that Kafka lost, in any partition"
+          : "the records that Kafka lost of %s, and any that replaced them before offset %d"
+              .formatted(partition, to);
     }
     if (cause == Diagnosis.Kind.STATE_LOST && toOffset == 0) {
       return "the imported rows, which Kafka cannot supply again";
@@ -54,6 +57,12 @@ public record StartLoss(
             ? "offsets %d to %d of %s".formatted(from, to - 1, partition)
             : "the records that %s had from offset %d on, unless it has them again from offset %d on"
                 .formatted(partition, from, to);
+    if ((cause == Diagnosis.Kind.DELETED || cause == Diagnosis.Kind.UNREADABLE)
+        && JobOffsets.getGeneration(fromOffset) != JobOffsets.getGeneration(toOffset)) {
+      records =
+          "the records that %s had from offset %d on, and any that replaced lost ones before offset %d"
+              .formatted(partition, from, to);
+    }
     if (cause == Diagnosis.Kind.TOPIC_CHANGED && topic != null) {
       records =
           "the records from offset %d on in the former topic's partition %d, unless topic '%s' has them again from offset %d on"

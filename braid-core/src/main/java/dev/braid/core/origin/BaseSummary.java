@@ -2,7 +2,6 @@ package dev.braid.core.origin;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
-import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
@@ -202,10 +201,7 @@ final class BaseSummary {
     origin.findings().stream()
         .filter(finding -> finding.kind() != Diagnosis.Kind.UNREADABLE)
         // These findings do not tell at which offset the loss begins.
-        .filter(
-            finding ->
-                finding.task().kind() != TaskKind.SOURCE
-                    || BatchChecksum.isMismatch(finding.kind(), finding.lastRead()))
+        .filter(finding -> finding.task().kind() != TaskKind.SOURCE)
         .map(JobOrigin.Finding::task)
         .findFirst()
         .ifPresent(

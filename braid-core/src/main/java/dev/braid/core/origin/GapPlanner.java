@@ -2,6 +2,7 @@ package dev.braid.core.origin;
 
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.base.runtime.LogPosition;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.PartitionOffsets;
 import dev.braid.core.connector.RecordBatch;
 import dev.braid.core.job.AcceptedGap;
@@ -132,15 +133,17 @@ final class GapPlanner {
       resumeOffset = Math.max(resumeOffset, Math.min(finding.toOffset(), offsets.endOffset()));
     }
     lostPositions.removeIf(position -> !hasLeaderEpoch(position));
-    // Records of the current leader epoch are not among the lost ones.
-    LogPosition lastRead =
-        hasLostEpoch
-            ? new LogPosition(
-                AcceptedGap.UNKNOWN_READ_OFFSET,
-                Math.min(
-                    lostPositions.get(lostPositions.size() - 1).leaderEpoch(),
-                    offsets.leaderEpoch() - 1))
-            : null;
+    // Without a last read position, a source accepts only the current leader's records.
+    LogPosition lastRead = hasReplacedRecords() ? finding.lastRead() : null;
+    if (hasLostEpoch) {
+      // Records of the current leader epoch are not among the lost ones.
+      lastRead =
+          new LogPosition(
+              AcceptedGap.UNKNOWN_READ_OFFSET,
+              Math.min(
+                  lostPositions.get(lostPositions.size() - 1).leaderEpoch(),
+                  offsets.leaderEpoch() - 1));
+    }
     beginGeneration(
         Diagnosis.Kind.TRUNCATED,
         createGaps().findJobOffset(truncationOffset),
@@ -249,6 +252,15 @@ final class GapPlanner {
             null,
             lastRead,
             ANY_CURSOR));
+    if (hasReplacedRecords()) {
+      // The loss begins at an unknown offset, and the bases may be past the new records there.
+      losses.add(StartLoss.ofRange(Diagnosis.Kind.DIVERGED, source, 0, toOffset, List.of()));
+    }
+  }
+
+  private boolean hasReplacedRecords() {
+    JobOrigin.Finding finding = origin.getFinding(source);
+    return BatchChecksum.isMismatch(finding.kind(), finding.lastRead());
   }
 
   private @Nullable Integer findCurrentLeaderEpoch() {

@@ -36,8 +36,10 @@ final class LeaderEpochHistory {
   private long endOffset;
   private List<AcceptedGap> truncations = List.of();
 
-  /** The lowest leader epoch that a batch after {@link #endOffset} may have. */
+  /** The lowest leader epoch that an unread record from {@link #minEpochOffset} on may have. */
   private int minNextEpoch = UNKNOWN_LEADER_EPOCH;
+
+  private long minEpochOffset;
 
   /** Creates a history that knows no offset. */
   LeaderEpochHistory(String partitionName) {
@@ -89,8 +91,12 @@ final class LeaderEpochHistory {
     return TruncationCheck.NONE;
   }
 
-  /** Makes {@link #appendBatch} refuse unread records from before {@code leaderEpoch}. */
-  void requireEpoch(int leaderEpoch) {
+  /**
+   * Makes {@link #appendBatch} refuse unread records from before {@code leaderEpoch}, except those
+   * before {@code fromOffset}.
+   */
+  void requireEpoch(int leaderEpoch, long fromOffset) {
+    minEpochOffset = fromOffset;
     minNextEpoch = Math.max(minNextEpoch, leaderEpoch);
   }
 
@@ -212,8 +218,9 @@ final class LeaderEpochHistory {
    * Within one log, leader epochs never fall. So a lower one is from a log that was lost before.
    */
   private void checkEpochDoesNotFall(RecordBatch batch) {
+    int requiredEpoch = batch.toOffset() > minEpochOffset ? minNextEpoch : UNKNOWN_LEADER_EPOCH;
     int minEpoch =
-        leaderEpochs.isEmpty() ? minNextEpoch : Math.max(minNextEpoch, leaderEpochs.topInt());
+        leaderEpochs.isEmpty() ? requiredEpoch : Math.max(requiredEpoch, leaderEpochs.topInt());
     if (batch.leaderEpoch() != UNKNOWN_LEADER_EPOCH && batch.leaderEpoch() < minEpoch) {
       throw new PermanentFailureException(
           "%s has offset %d of leader epoch %d after leader epoch %d, so records that the job counted before a truncation may be there again"

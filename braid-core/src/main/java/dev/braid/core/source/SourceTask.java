@@ -901,7 +901,8 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       }
       evidence.recordHeadLeader(offsets);
       if (needsCurrentLeaderEpoch()) {
-        leaderEpochs.requireEpoch(offsets.leaderEpoch());
+        long gapEndOffset = gaps.findLastGap().orElseThrow().toOffset();
+        leaderEpochs.requireEpoch(offsets.leaderEpoch(), gapEndOffset);
       }
       sender.requestNotices();
     }

@@ -66,10 +66,20 @@ class LeaderEpochHistoryTest {
   void truncationOfAnEarlierReleaseRefusesRecordsOfAWhollyLostLeaderEpoch() {
     LeaderEpochHistory history = createHistoryWithReleasedGap(0);
 
-    history.requireEpoch(3);
+    history.requireEpoch(3, RESUME_OFFSET);
 
     assertThatThrownBy(() -> history.appendBatch(createBatch(RESUME_OFFSET, 1)))
         .hasMessageContaining("again");
+  }
+
+  @Test
+  void requiredLeaderEpochDoesNotApplyBeforeTheTruncation() {
+    LeaderEpochHistory history = createHistoryWithReleasedGap(0);
+    history.requireEpoch(3, RESUME_OFFSET);
+
+    history.appendBatch(createBatch(0, 0));
+
+    assertThat(history.findEpochBefore(1)).isZero();
   }
 
   @Test

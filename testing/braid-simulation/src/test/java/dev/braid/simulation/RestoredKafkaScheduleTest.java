@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.base.runtime.Diagnosis;
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.connector.BatchChecksum;
+import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
@@ -258,6 +259,49 @@ class RestoredKafkaScheduleTest {
     job.produceColdEvents(0, 20);
 
     job.assertConverges();
+  }
+
+  /** The checkers permit the absence of only those events that the start names. */
+  @Test
+  void newJobNamesTheReplacementsThatItOmits() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    publishLostEvents();
+    restoreAndRegrow();
+    assertSourceFindsReplacement();
+
+    ScriptedJob next = JobSuccession.startWithLoss(job);
+
+    next.assertConverges();
+    assertThat(JobSuccession.listLosses(next))
+        .extracting(loss -> loss.describeLoss(next.simulation.getTopology()))
+        .contains(
+            "the records that Kafka lost of partition 0, and any that replaced them before offset 5");
+  }
+
+  /** The new job reads the copied records again, whose leader epoch is not the current one. */
+  @Test
+  void newJobRunsIfItsSourcesBasePrecedesAnElection() {
+    var puts = job.holdStoreRequests(SOURCE, "put", "");
+    checkpointCopiedEvents(/* hasElection= */ true);
+    publishLostEvents();
+    restoreAndRegrow();
+    assertSourceFindsReplacement();
+    JobSuccession.cancelJob(job, CancelMode.FORCE);
+    puts.dropItems();
+
+    JobSuccession.startWithLoss(job).assertConverges();
+  }
+
+  /** The records after the gap then have an earlier leader epoch than the current one. */
+  @Test
+  void newJobRunsAfterAFurtherElection() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    publishLostEvents();
+    restoreAndRegrow();
+    assertSourceFindsReplacement();
+    job.getInputLog().electLeader();
+
+    JobSuccession.startWithLoss(job).assertConverges();
   }
 
   private void checkpointCopiedEvents(boolean hasElection) {

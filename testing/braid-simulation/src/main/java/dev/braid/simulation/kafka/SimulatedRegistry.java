@@ -55,6 +55,11 @@ public final class SimulatedRegistry {
         });
   }
 
+  /** Gives each id its own schema again, until a job stores it. */
+  public void forgetStoredIds() {
+    storedIds.clear();
+  }
+
   public void setAvailable(boolean newIsAvailable) {
     isAvailable = newIsAvailable;
   }
