@@ -11,9 +11,10 @@ Fencing at the deletion was not chosen, because a forced deletion must work whil
 
 A second independent test delayed the write to a partition that the new job had not used yet, and it was still committed. So a closed writer aborts its first rows. Merely not committing them blocked the new job's sink until the transaction's timeout.
 
-**Not fixed.** A writer on a worker that is cut off from the coordinators is not closed. Its first write can still land in such a partition, if the deletion and the new submission fit into that request's 15 s.
-A reservation with a marker in every partition would close that. `ResultWriterIT.writerThatIsNotClosedCommitsNoFirstRowsToAnotherJobsTopic` is expected to fail.
+A writer on a worker that is cut off from the coordinators is not closed, and its first write could still land in such a partition. So a submission that finds its cluster's earlier reservation
+appends a marker to every partition, and then checks again that the topic has only markers. A delayed write after the marker fails the writer's check, and one before it refuses the submission.
+A first reservation still marks only partition 0, because no earlier writer can exist.
 
-**Cost.** The refused transaction of a writer that is not closed stays open until its next initialization or its timeout, and blocks the partition's consumers until then.
+**Cost.** The refused transaction of a writer that is not closed stays open until its next initialization or its timeout, and blocks the partition's consumers until then. A repeated submission for a topic needs a leader for each partition.
 
-**Test.** `ResultWriterIT.writerCommitsNoFirstRowsAfterThoseOfAnotherJob` and `LargeTopicWriterIT.closedWriterDoesNotCommitItsFirstRows`.
+**Test.** `ResultWriterIT.writerCommitsNoFirstRowsAfterThoseOfAnotherJob`, `writerThatIsNotClosedCommitsNoFirstRowsToAnotherJobsTopic`, `firstRowsBetweenASubmissionsCheckAndItsReservationRefuseIt` and `LargeTopicWriterIT.closedWriterDoesNotCommitItsFirstRows`.

@@ -38,6 +38,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
@@ -130,8 +131,9 @@ final class AdminSession implements TransactionalIds {
     return range == null ? 0 : range.maxVersionLevel();
   }
 
-  int countBrokers() throws TopicException {
-    return waitForResult(admin.describeCluster().nodes()).size();
+  /** Returns the advertised host of each broker. */
+  List<String> listBrokerHosts() throws TopicException {
+    return waitForResult(admin.describeCluster().nodes()).stream().map(Node::host).toList();
   }
 
   /** Refuses a topic in which an election may remove acknowledged records. */

@@ -169,17 +169,28 @@ public final class TopicAdministrator {
         createLayout(topics, InputTopic::startOffsets).listStoredRanges());
   }
 
+  /** Refuses an input topic in which one fault can lose records that a new job needs. */
+  public void checkInputDurability(SourcePlan source) throws TopicException {
+    for (InputDurability durability : describeInputDurability(source)) {
+      durability.checkSettings();
+    }
+  }
+
   /** Returns the warnings of {@link InputDurability}, or none if Kafka does not answer. */
   public List<String> listInputWarnings(SourcePlan source) {
     try {
-      TopicQuery<List<String>> query =
-          (session, name) ->
-              InputDurability.listWarnings(session, findInputTopic(session, source, name));
-      return concatenateLists(queryInputTopics(source, query), warnings -> warnings);
+      return concatenateLists(describeInputDurability(source), InputDurability::listWarnings);
     } catch (TopicException failure) {
       LOG.warn("Cannot check the settings of topic {}: {}", source.topic(), failure.getMessage());
       return List.of();
     }
+  }
+
+  private List<InputDurability> describeInputDurability(SourcePlan source) throws TopicException {
+    return queryInputTopics(
+        source,
+        (session, name) ->
+            InputDurability.describeTopic(session, findInputTopic(session, source, name)));
   }
 
   /** Returns the id of {@code topic}, or nothing if Kafka at {@code bootstrapServers} lacks it. */
@@ -516,9 +527,18 @@ public final class TopicAdministrator {
       }
       TopicReservation reservation = createReservation(session, sink, description);
       String ownerId = reservation.formatOwnerId(clusterId, storage);
-      if (isEmpty(session, description)
-          && !session.hasTransactionalId(reservation.formatEarlierLockId())) {
-        reservation.appendMarker(ownerId);
+      List<Long> endOffsets = session.listOffsets(description, OffsetSpec.latest());
+      if (TopicReservation.isEmpty(endOffsets)) {
+        if (!session.hasTransactionalId(reservation.formatEarlierLockId())) {
+          reservation.appendMarker(ownerId);
+        }
+      } else if (reservation.isOwnedBy(ownerId)) {
+        // A deleted job's sink may have a request in flight. It commits no first rows after a
+        // foreign marker, and rows that precede the marker make the topic a used one.
+        reservation.appendMarkers(ownerId, endOffsets);
+        if (!reservation.isUnused(session.listOffsets(description, OffsetSpec.latest()))) {
+          return false;
+        }
       }
       return reservation.isOwnedBy(ownerId) && reservation.tryAcquireEarlierLock(session, ownerId);
     }

@@ -1,11 +1,14 @@
 package dev.braid.connectors.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.braid.connectors.kafka.claim.TransactionalIds;
 import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.result.ReservationMarker;
 import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -79,9 +82,18 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
   }
 
   void appendMarker(String ownerId) throws TopicException {
+    appendMarkers(ownerId, List.of(0L));
+  }
+
+  /** Appends a marker to the first partitions, which have {@code endOffsets}. */
+  void appendMarkers(String ownerId, List<Long> endOffsets) throws TopicException {
+    Map<Integer, Long> offsetsByPartition =
+        IntStream.range(0, endOffsets.size())
+            .boxed()
+            .collect(toMap(partition -> partition, endOffsets::get));
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        runRequest(marker -> marker.appendMarker(ownerId));
+        runRequest(marker -> marker.appendMarkers(ownerId, offsetsByPartition));
         return;
       } catch (TopicException failure) {
         boolean hasTimedOut = failure.getCause() instanceof RetriableException;

@@ -22,7 +22,6 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
 import dev.braid.core.placement.TopicClaim;
 import dev.braid.localkafka.KafkaBroker;
-import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,18 +106,33 @@ class ResultWriterIT extends SingleBrokerTestBase {
   @Test
   void writerThatIsNotClosedCommitsNoFirstRowsToAnotherJobsTopic() throws Exception {
     JobTopology job = fixture.createResultJob(topic, 2, 1);
+    assertThat(tryReserveTopic(job)).isTrue();
     ResultWriter deleted = fixture.openWriter(job, 0);
     KafkaFixture.<long[]>waitForResult(deleted::initialize);
+    assertThat(tryReserveTopic(renameJob(job))).isTrue();
     ResultWriter next = fixture.openWriter(renameJob(job), 0);
     KafkaFixture.<long[]>waitForResult(next::initialize);
     commitValues(next, 0, List.of("new"));
 
-    Throwable refusal = catchThrowable(() -> commitValues(deleted, 1, List.of("stale")));
+    assertThatThrownBy(() -> commitValues(deleted, 1, List.of("stale")))
+        .hasMessageContaining("Another producer has written");
+  }
 
-    ExpectedFailure.expectFailure(
-        "a deleted job's first write can reach its successor's topic",
-        "the stale write is refused",
-        () -> assertThat(refusal).as("the stale write is refused").isNotNull());
+  @Test
+  void firstRowsBetweenASubmissionsCheckAndItsReservationRefuseIt() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 2, 1);
+    assertThat(tryReserveTopic(job)).isTrue();
+    ResultWriter deleted = fixture.openWriter(job, 0);
+    KafkaFixture.<long[]>waitForResult(deleted::initialize);
+
+    commitValues(deleted, 1, List.of("stale"));
+
+    assertThat(tryReserveTopic(renameJob(job))).isFalse();
+  }
+
+  private boolean tryReserveTopic(JobTopology job) throws TopicException {
+    return fixture.administrator.tryReserveResultTopic(
+        job.plan().sinks().get(0), job.results().get(0), /* clusterId= */ 1);
   }
 
   private static JobTopology renameJob(JobTopology job) {

@@ -38,7 +38,9 @@ class TopicReservationIT extends SingleBrokerTestBase {
       assertThat(tryReserveTopic(2)).isFalse();
       assertThat(copy.tryReserveResultTopic(sink, result, 1)).isFalse();
     }
-    assertThat(fixture.administrator.listEndOffsets(sink)).containsExactly(1L, 0L);
+    assertThat(fixture.administrator.listEndOffsets(sink))
+        .as("the reservation, and the markers of the owner's second attempt")
+        .containsExactly(2L, 1L);
     assertThat(fixture.consumeValues(topic, 0)).isEmpty();
   }
 
@@ -83,9 +85,10 @@ class TopicReservationIT extends SingleBrokerTestBase {
     assertThat(fixture.prepareResultTopic(topic, 2, 1).startOffsets()).containsExactly(0L, 0L);
     assertThat(tryReserveTopic(1)).isTrue();
 
+    KafkaFixture.waitForResult(writer::initialize);
     KafkaFixture.commitValues(writer, 0, List.of("row"));
 
-    assertThat(fixture.prepareResultTopic(topic, 2, 1).startOffsets()).containsExactly(4L, 0L);
+    assertThat(fixture.prepareResultTopic(topic, 2, 1).startOffsets()).containsExactly(6L, 2L);
     assertThat(tryReserveTopic(1)).isFalse();
   }
 

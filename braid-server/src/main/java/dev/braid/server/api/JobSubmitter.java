@@ -243,6 +243,9 @@ final class JobSubmitter {
         imports == null
             ? topics.describeInputTopic(request.plan().source())
             : imports.resolveInput(request.plan().source(), topics);
+    topics
+        .bindToCluster(request.plan().source().bootstrapServers(), input.clusterId())
+        .checkInputDurability(request.plan().source());
     ProgramSizeCheck.checkViews(request.plan().views(), input.startOffsets().size(), workerCount);
     TimeUnitCheck.checkNewViews(request.plan().source(), request.plan().views(), input, topics);
     List<ResultTopic> results =

@@ -86,6 +86,18 @@ class HttpRoutesIT {
   }
 
   @Test
+  void inputTopicWhoseRetentionIsBelowTheAgeOfBackupsIsRefused() throws IOException {
+    cluster.kafka.createTopic("brief", 1, Map.of("retention.ms", "60000"));
+    Map<String, String> parameters =
+        Map.of("kafka", cluster.kafka.getBootstrapServers(), "input", "brief", "output", "unused");
+
+    assertBadRequest(
+        client.post("/v1/jobs", Map.of("name", "brief", "sql", SQL, "parameters", parameters)),
+        "retention.ms=60000",
+        "at least 1800000");
+  }
+
+  @Test
   void jobThatIsStoredWithoutAStartRunsAfterASecondSubmission() throws IOException {
     cluster.kafka.createTopic("deferred", 2);
     cluster.produceRecords("deferred", 0, List.of(formatEvent("a")));

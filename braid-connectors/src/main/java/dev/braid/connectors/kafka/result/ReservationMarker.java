@@ -57,17 +57,18 @@ public record ReservationMarker(TopicClient client) {
                             state -> state.map(TransactionState::producerId).equals(producerId)));
   }
 
-  /** Appends a marker of {@code transactionalId} to the partition. */
-  public CompletableFuture<?> appendMarker(String transactionalId) {
+  /** Appends a marker of {@code transactionalId} to each partition of {@code endOffsets}. */
+  public CompletableFuture<?> appendMarkers(String transactionalId, Map<Integer, Long> endOffsets) {
     TransactionCoordinator coordinator = new TransactionCoordinator(client, transactionalId);
     TransactionProtocol protocol =
         new TransactionProtocol(
             client,
             coordinator,
             new RecordClock(System::currentTimeMillis),
-            new MarkerChecksums(client, new int[] {0}));
+            new MarkerChecksums(
+                client, endOffsets.keySet().stream().mapToInt(Integer::intValue).toArray()));
     return repeatAttempt(() -> coordinator.initializeProducer(ProducerIdAndEpoch.NONE))
-        .thenCompose(producer -> protocol.commitEmptyTransaction(producer, Map.of(0, 0L)));
+        .thenCompose(producer -> protocol.commitEmptyTransaction(producer, endOffsets));
   }
 
   /**
