@@ -902,7 +902,7 @@ components:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
                   takeover_blocked, lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
-                  results_stalled, ranking_stalled, schema_unavailable, falling_behind]
+                  results_stalled, ranking_stalled, schema_unavailable, falling_behind, input_job_behind]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }

@@ -52,7 +52,9 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     /** A source cannot get the Avro schema of its next record. */
     SCHEMA_UNAVAILABLE,
     /** All tasks run and advance, but the results are old. */
-    FALLING_BEHIND;
+    FALLING_BEHIND,
+    /** Another job of the cluster writes an input topic, and is stopped or behind. */
+    INPUT_JOB_BEHIND;
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {

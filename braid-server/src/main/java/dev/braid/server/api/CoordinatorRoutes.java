@@ -334,6 +334,7 @@ public final class CoordinatorRoutes {
                   state.getJobs().stream().map(JobState::getId).collect(Collectors.toSet());
               rejections.retainJobs(jobIds);
               deliveries.retainJobs(jobIds);
+              deliveries.recordJobs(state.getJobs().stream().map(JobState::getDefinition).toList());
               return rejections.listEntries(job.id());
             });
   }

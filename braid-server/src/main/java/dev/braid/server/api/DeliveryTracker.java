@@ -10,6 +10,7 @@ import dev.braid.core.job.ResultTopic;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.JobDefinition;
 import dev.braid.server.api.Delivery.Problem;
 import dev.braid.server.metrics.SampleSet;
 import java.util.EnumMap;
@@ -41,6 +42,7 @@ public final class DeliveryTracker {
   private final Function<ResultTopic, Optional<String>> rowLosses;
   private final Map<Integer, Entry> entriesByJobId = new ConcurrentHashMap<>();
   private final Map<Integer, Trends> trendsByJobId = new ConcurrentHashMap<>();
+  private final InputJobMonitor inputJobs = new InputJobMonitor();
 
   /** {@code rowLosses} explains why Kafka deletes a topic's current rows, if it does. */
   public DeliveryTracker(Function<ResultTopic, Optional<String>> rowLosses) {
@@ -58,6 +60,11 @@ public final class DeliveryTracker {
 
   Delivery getDelivery(JobStatus job) {
     return entriesByJobId.getOrDefault(job.topology().id(), NO_ENTRY).delivery();
+  }
+
+  /** {@code jobs} are all jobs of the cluster. */
+  void recordJobs(List<JobDefinition> jobs) {
+    inputJobs.recordJobs(jobs);
   }
 
   void retainJobs(Set<Integer> jobIds) {
@@ -116,6 +123,12 @@ public final class DeliveryTracker {
       } else {
         trends.staleness().resetStaleness();
       }
+    }
+    inputJobs.recordSinkLags(job.getTopology(), sinks, wallMillis);
+    if (Delivery.isExpectedIn(job.status().state())) {
+      inputJobs
+          .findDelayedInput(job.getTopology())
+          .ifPresent(delay -> addOwnProblem(problems, Cause.INPUT_JOB_BEHIND, delay));
     }
     Delivery delivery = new Delivery(List.copyOf(problems.values()), sinks, recordsPerSecond);
     entriesByJobId.put(job.getTopology().id(), new Entry(delivery, affectedTasks));

@@ -59,6 +59,10 @@ class DeduplicationIT {
     // The topic's retention passes for an old record, and for all while the job is cancelled.
     topics.deleteRecords(TOPIC, Map.of(0, 1L));
     braid.runCommand("cancel", "deduplication").expectSuccess();
+    Polling.waitUntilAsserted(
+        () ->
+            assertThat(braid.runCommand("status", "counts").expectSuccess())
+                .contains("input_job_behind", "job 'deduplication', which is not running"));
     topics.deleteRecords(TOPIC, Map.of(0, topics.readEndOffset(TOPIC)));
     sendPayments();
     braid.runCommand("submit", example).expectSuccess();
