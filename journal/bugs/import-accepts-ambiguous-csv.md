@@ -9,7 +9,7 @@
 **Fix.** `TotalRowCheck`, `CsvCellCheck` and a check of the last line break refuse them. JSON Lines can state each case, so no option was needed.
 
 - Arithmetic alone would refuse a typed file with 10, 20 and 30, so below six rows the key must look like a label too. A label alone would refuse a seller named Total.
-- Only the largest and the last row are candidates, which keeps one pass. Subtotals are not found, since they and their grand total do not halve the sum.
+- Only the largest and the last row are candidates, which keeps one pass. Subtotals have [a check of their own](import-accepts-subtotals.md).
 - JSON Lines is exempt, because an export in which one key has exactly half of all events is a true file.
 
 **Not fixed.** A file that is cut at a line's end cannot be told from a complete one. A view without a file still starts empty: views that cannot be imported need that, and the command prints each view's row count.

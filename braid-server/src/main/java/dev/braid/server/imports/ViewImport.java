@@ -65,7 +65,7 @@ public final class ViewImport {
     this.onProgress = onProgress;
     parser = new ImportedRowParser(job.plan().views().get(view), job.plan().source());
     errors = new RowErrors(fileName);
-    totalRowCheck = new TotalRowCheck(parser.listAdditiveWords());
+    totalRowCheck = createTotalRowCheck();
   }
 
   public long getRowCount() {
@@ -91,7 +91,7 @@ public final class ViewImport {
           buffer -> sortRows(reader, buffer));
       errors.checkEmpty();
       if (reader.canHaveTotalRow()) {
-        totalRowCheck.reportTotalRow(new KeyCodec(job.plan().views().get(view)), errors);
+        totalRowCheck.reportTotalRow(errors);
         errors.checkEmpty();
       }
       ParallelActions.runActions(
@@ -113,13 +113,18 @@ public final class ViewImport {
     return bases;
   }
 
+  private TotalRowCheck createTotalRowCheck() {
+    return new TotalRowCheck(
+        parser.listAdditiveWords(), new KeyCodec(job.plan().views().get(view)));
+  }
+
   private void sortRows(RowReader reader, SortedChunks.Buffer buffer) {
     KeyRouter router = new KeyRouter(job);
     OwnedRowLayout layout = OwnedRowLayout.of(job.plan(), view);
     ByteWriter entry = new ByteWriter();
     DerivedColumnCheck derivedColumns =
         new DerivedColumnCheck(job.plan().views().get(view), parser);
-    TotalRowCheck threadRows = new TotalRowCheck(parser.listAdditiveWords());
+    TotalRowCheck threadRows = createTotalRowCheck();
     try {
       for (List<RowReader.Row> batch = readBatch(reader);
           !batch.isEmpty();
@@ -127,7 +132,9 @@ public final class ViewImport {
         for (RowReader.Row text : batch) {
           ImportedRow row = parseRow(text, reader.permitsDecimalComma(), derivedColumns);
           if (row != null) {
-            threadRows.addRow(text.lineNumber(), row);
+            if (reader.canHaveTotalRow()) {
+              threadRows.addRow(text.lineNumber(), row);
+            }
             byte[] key = row.key();
             entry.clear();
             SortedRunWriter.encodeEntry(layout, key, row.words(), row.blobs(), entry);

@@ -3,6 +3,7 @@ package dev.braid.server.imports;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.aggregate.OwnedRowLayout;
@@ -22,6 +23,7 @@ import dev.braid.state.format.ObjectName;
 import dev.braid.state.format.SegmentDescriptor;
 import dev.braid.state.format.SortedRunWriter;
 import dev.braid.state.table.Blobs;
+import dev.braid.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -235,6 +237,42 @@ class ViewImportTest {
                 importRows(
                     "SELECT name, COUNT(*) AS c FROM s GROUP BY name", lines.replace('/', '\n')))
         .hasMessageContaining(expectedMessage);
+  }
+
+  /** The cases are a spreadsheet's, one with a single label, a rollup and a cube. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,x,1/a,y,2/a Total,x,3/b,x,4/b Total,x,4/",
+        "a,x,1/a,y,2/a Ergebnis,x,3/b,x,4/b Ergebnis,x,4/Grand Total,x,7/",
+        ",,7/a,,3/a,x,1/a,y,2/b,,4/b,x,4/",
+        ",,7/a,,3/a,x,1/a,y,2/b,,4/b,x,4/,x,5/,y,2/"
+      })
+  void subtotalsAreRefused(String lines) {
+    assertThatThrownBy(() -> importPairs(lines)).hasMessageContaining("are subtotals");
+  }
+
+  @Test
+  void keysThatOnlyResembleSubtotalsAreImported() throws Exception {
+    assertThat(importPairs("a,,3/b,,4/Total,x,1/a,x,5/b,x,6/b,y,1/")).hasSize(6);
+    assertThat(importPairs("consumer,x,1/summer,x,1/a,x,1/b,x,1/")).hasSize(4);
+  }
+
+  @Test
+  void subtotalsWithoutAKnownLabelAreRefused() {
+    Throwable refusal =
+        catchThrowable(() -> importPairs("a,x,1/a,y,2/a Ergebnis,x,3/b,x,4/b Ergebnis,x,4/"));
+
+    ExpectedFailure.expectFailure(
+        "An import can take an incomplete file, or subtotals without a known label",
+        "the refusal",
+        () -> assertThat(refusal).as("the refusal").isNotNull());
+  }
+
+  private List<String> importPairs(String lines) throws Exception {
+    return importRows(
+        "SELECT name, LOWER(name || k) AS item, COUNT(*) AS c FROM s GROUP BY 1, 2",
+        ("name,item,c/" + lines).replace('/', '\n'));
   }
 
   @Test
