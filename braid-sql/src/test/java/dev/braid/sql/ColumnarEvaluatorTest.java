@@ -19,8 +19,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the columnar path with {@link RecordEvaluator} on generated jobs and records. */
@@ -107,6 +109,20 @@ class ColumnarEvaluatorTest {
         compileJob("key VARCHAR, kind VARCHAR, amount BIGINT, ts TIMESTAMP", false, List.of(query));
 
     assertThat(ColumnarEvaluator.tryCreate(plan, InputRules.V4)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "1000, false", "20000, false"})
+  void longConjunctionTakesTheGeneralPath(int conditionCount, boolean isColumnar)
+      throws JobFileException {
+    String condition =
+        IntStream.range(0, conditionCount)
+            .mapToObj(value -> "amount <> " + value)
+            .collect(Collectors.joining(" AND "));
+    String query = "SELECT key, COUNT(*) AS x FROM s WHERE " + condition + " GROUP BY key";
+    JobPlan plan = compileJob("key VARCHAR, amount BIGINT", false, List.of(query));
+
+    assertThat(ColumnarEvaluator.tryCreate(plan, InputRules.V4) != null).isEqualTo(isColumnar);
   }
 
   /** Returns the number of records that the columnar path has accepted. */

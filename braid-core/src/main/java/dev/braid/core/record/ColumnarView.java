@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * these can fail.
  */
 public final class ColumnarView {
+  /** A selection takes 1 KiB in each source task, and one stack frame for each filter before it. */
+  private static final int MAX_SELECTIONS = 256;
+
   /** A counter, or the sum of {@code summedColumn}. */
   private record Addend(RowSelection selection, int word, @Nullable RangeColumn summedColumn) {}
 
@@ -98,6 +101,9 @@ public final class ColumnarView {
   /** Returns the subset of {@code rows} for which {@code condition} is true, or null. */
   private static @Nullable RowSelection addCondition(
       RowSelection rows, Expression condition, IntFunction<@Nullable RangeColumn> columns) {
+    if (rows.countSelections() >= MAX_SELECTIONS) {
+      return null;
+    }
     if (condition.equals(Expression.TRUE)) {
       return rows;
     }

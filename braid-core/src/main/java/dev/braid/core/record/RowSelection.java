@@ -1,6 +1,8 @@
 package dev.braid.core.record;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
@@ -12,9 +14,21 @@ final class RowSelection {
   int count;
   private final Map<RowFilter, RowSelection> subsets = new LinkedHashMap<>(0);
 
+  /** The root and all its direct and indirect subsets. */
+  private final List<RowSelection> tree;
+
+  RowSelection() {
+    this(new ArrayList<>());
+  }
+
+  private RowSelection(List<RowSelection> tree) {
+    this.tree = tree;
+    tree.add(this);
+  }
+
   /** Returns the subset that also passes {@code filter}. */
   RowSelection addFilter(RowFilter filter) {
-    return subsets.computeIfAbsent(filter, unused -> new RowSelection());
+    return subsets.computeIfAbsent(filter, unused -> new RowSelection(tree));
   }
 
   /** Derives all direct and indirect subsets from this selection. */
@@ -26,8 +40,8 @@ final class RowSelection {
     }
   }
 
-  /** Returns the number of selections in this tree. */
+  /** Returns the number of selections in the whole tree. */
   int countSelections() {
-    return 1 + subsets.values().stream().mapToInt(RowSelection::countSelections).sum();
+    return tree.size();
   }
 }
