@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -31,6 +33,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +263,77 @@ public final class TopicAdministrator {
         .stream()
         .reduce(InputRetention::mergeRetention)
         .orElseThrow();
+  }
+
+  /**
+   * Refuses {@code resumeOffsets} in the topics of {@code input} if their records show that they
+   * differ from the {@code finalOffsets} of {@code original}. Both are by source index, and a
+   * negative resume offset stands for an unchanged topic.
+   *
+   * @param permitsSkip whether the operator has asked to omit the topics' present records
+   */
+  public void checkResumeOffsets(
+      JobTopology original,
+      List<Long> finalOffsets,
+      SourcePlan source,
+      InputTopic input,
+      List<Long> resumeOffsets,
+      boolean permitsSkip)
+      throws TopicException {
+    Map<Integer, List<MirrorOffsetCheck.Position>> positionsByTopic = new TreeMap<>();
+    for (int index = 0; index < finalOffsets.size(); index++) {
+      SourceLayout.Location location = original.locateSource(index);
+      if (resumeOffsets.get(index) >= 0) {
+        positionsByTopic
+            .computeIfAbsent(location.topicIndex(), unused -> new ArrayList<>())
+            .add(
+                new MirrorOffsetCheck.Position(
+                    location.partition(), finalOffsets.get(index), resumeOffsets.get(index)));
+      }
+    }
+    for (int topicIndex : positionsByTopic.keySet()) {
+      List<String> mismatches;
+      try (RecordFinder counted =
+              openFinder(original.plan().source(), original.input(), topicIndex);
+          RecordFinder mirror = openFinder(source, input, topicIndex)) {
+        mismatches =
+            MirrorOffsetCheck.listMismatches(
+                counted,
+                mirror,
+                Objects.requireNonNull(positionsByTopic.get(topicIndex)),
+                permitsSkip);
+      } catch (TopicException failure) {
+        LOG.warn(
+            "Cannot check the resume offsets of {}: {}", original.name(), failure.getMessage());
+        if (failure.isTransient()) {
+          return;
+        }
+        continue;
+      }
+      if (!mismatches.isEmpty()) {
+        throw TopicException.ofRefusal(
+            "Topic '%s' repeats records that job '%s' has counted, and --resume-from would count events twice or never: %s"
+                .formatted(
+                    source.listTopics().get(topicIndex),
+                    original.name(),
+                    String.join("; ", mismatches)));
+      }
+    }
+  }
+
+  private RecordFinder openFinder(SourcePlan source, InputTopic input, int topicIndex)
+      throws TopicException {
+    String name = source.listTopics().get(topicIndex);
+    String servers = source.bootstrapServers();
+    return RecordFinder.openFinder(
+        bindToCluster(servers, input.clusterId()).openSession(servers, name),
+        KafkaSettings.select(clientSettings, servers),
+        new TopicReference(
+            servers,
+            name,
+            Uuid.fromString(input.listTopicIds().get(topicIndex)),
+            input.clusterId()),
+        MirrorOffsetCheck.TIMEOUT);
   }
 
   /** Returns whether the input partition has all records up to {@code position}. */

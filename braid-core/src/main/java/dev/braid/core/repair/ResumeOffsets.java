@@ -61,6 +61,10 @@ public final class ResumeOffsets {
     };
   }
 
+  public boolean isLatest() {
+    return mode == Mode.LATEST;
+  }
+
   public boolean isStated() {
     return mode != Mode.UNSTATED;
   }

@@ -207,6 +207,7 @@ final class JobSubmitter {
             original,
             topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST)));
     List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
+    origin.checkOffsets(resumeOffsets, plan.source(), input, cluster.jobs(), topics);
     Map<String, ResultTopic> topicsBySink =
         prepareResultTopics(
             plan,

@@ -126,6 +126,26 @@ record OriginRequest(
         topicIndex -> DerivedSubmission.isTopicReplaced(original, input, topicIndex));
   }
 
+  /** Compares {@code offsets} with those at which the original has stopped, if it has any. */
+  void checkOffsets(
+      List<Long> offsets,
+      SourcePlan source,
+      InputTopic input,
+      List<JobStatus> jobs,
+      TopicAdministrator topics)
+      throws TopicException {
+    JobStatus original = copy == null ? findJob(jobName, jobs).orElse(null) : null;
+    if (original != null && !offsets.isEmpty()) {
+      topics.checkResumeOffsets(
+          original.topology(),
+          original.finalOffsets(),
+          source,
+          input,
+          offsets,
+          resumeOffsets.isLatest());
+    }
+  }
+
   private static Optional<JobStatus> findJob(String name, List<JobStatus> jobs) {
     return jobs.stream()
         .filter(

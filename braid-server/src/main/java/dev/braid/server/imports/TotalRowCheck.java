@@ -110,7 +110,8 @@ final class TotalRowCheck {
     IntToLongFunction plainTotals = index -> totals[index] - labelledTotals[index];
     IntToLongFunction grandTotals = index -> candidate.row().words()[additiveWords[index]];
     // A cube has a level for each proper subset of the key's columns. One column can have groups.
-    int columnCount = Math.min(MAX_CUBE_COLUMN_COUNT, keyCodec.decodeKey(candidate.row().key()).size());
+    int columnCount =
+        Math.min(MAX_CUBE_COLUMN_COUNT, keyCodec.decodeKey(candidate.row().key()).size());
     int maxLevelCount = Math.max(2, (1 << columnCount) - 1);
     for (int levelCount = 1; levelCount <= maxLevelCount; levelCount++) {
       if ((labelledRowCount > 1 && isMultiple(labelledTotals, levelCount, plainTotals))

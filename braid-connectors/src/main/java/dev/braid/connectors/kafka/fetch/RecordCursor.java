@@ -160,7 +160,7 @@ public final class RecordCursor implements AutoCloseable {
    * Makes compressed records of any size readable. Of one that exceeds {@code maxBytes}, the cursor
    * yields an empty key and at most the first {@code maxBytes} of the value.
    */
-  void limitValueBytes(int maxBytes) {
+  public void limitValueBytes(int maxBytes) {
     maxValueBytes = maxBytes;
   }
 
@@ -196,7 +196,7 @@ public final class RecordCursor implements AutoCloseable {
     return offset;
   }
 
-  long getTimestamp() {
+  public long getTimestamp() {
     return timestamp;
   }
 
