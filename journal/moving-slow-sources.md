@@ -17,7 +17,7 @@ The rules for slow workers erred in both directions, because they moved all of a
 | The round trip through the send queues, and the time that work waits for a thread | Chosen. These are the parts of an event's delay that the worker causes, so they exclude the broker. Each heartbeat has them already. |
 
 So stolen time relieves nobody any more, and the same two delays decide for all tasks. Sources and sinks leave at 150 and 400 ms, and the owners of a worker with stolen time at 1 s.
-The 150 ms are the lowest round trip of those four workers. A worker that falls behind although its threads respond is left to the rule for [overloaded workers](load-placement.md).
+The 150 ms are the lowest round trip of those four workers. That [proved too low](bugs/sources-move-while-events-are-on-time.md), and is now 300 ms. A worker that falls behind although its threads respond is left to the rule for [overloaded workers](load-placement.md).
 
 ## Moving or repeating
 
@@ -60,7 +60,7 @@ In the third old run, one stop exceeded the suspicion timeout, so the worker was
 
 - The first 3 to 6 s of a slow period stay late, and up to 15 s after a revocation. Only a permanent second source would hide them.
 - During the handover, `complete_through` was 1.3 to 3.0 s old, against 1.4 to 1.7 s on a worker that kept its source.
-- A moved source starts with an empty buffer. An owner that is lost before its next checkpoint needs a backfill from Kafka.
+- A moved source starts with an empty buffer, which it [refills at once](bugs/recovery-after-source-move.md). An owner that is lost meanwhile waits for a backfill from Kafka.
 - The moves count against P4. At most 0.5% of the tasks move for this cause in 10 minutes, and rebalancing may move as many back.
 - In a small cluster, a lossy worker that also has stolen time keeps its owners up to a round trip of 1 s, where 100 ms had sufficed.
 

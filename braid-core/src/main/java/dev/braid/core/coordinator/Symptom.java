@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A measured delay by which a worker can be slow. Stolen time that delays nothing is none. */
 enum Symptom {
-  ROUND_TRIP(100, 500, 2250, 150, 1000, "its round trips to other workers take %d ms"),
+  ROUND_TRIP(100, 500, 2250, 300, 1000, "its round trips to other workers take %d ms"),
   THREAD_LAG(500, 500, 3000, 400, 4500, "work waits %d ms for its threads");
 
   private static final int MIN_MEDIAN_MULTIPLE = 4;

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Sources on a worker that is slow but alive. Times are simulated. */
 class SlowSourceTest {
   private static final int LARGE_WORKER_COUNT = 256;
-  private static final long DELAY_MILLIS = 200;
+  private static final long DELAY_MILLIS = 400;
 
   @Test
   void sourcesLeaveALongRoundTripForPeersThatAreOnTime() {
@@ -23,6 +23,19 @@ class SlowSourceTest {
 
     assertThat(listSourceWorkers(cluster)).isEqualTo(peers.subList(4, peers.size()));
     assertThat(cluster.listEpochs()).filteredOn(epoch -> epoch > 1).hasSize(8).containsOnly(2);
+  }
+
+  /** With 2,000 workers, the events of such workers were on time. */
+  @Test
+  void sourcesStayAtARoundTripOfAQuarterOfASecond() {
+    TestCluster cluster = startCluster(LARGE_WORKER_COUNT, 64);
+    TestWorker worker = listSourceWorkers(cluster).get(0);
+    worker.prober.stolenPercent = 55;
+    worker.prober.delayMillis = 250;
+
+    cluster.runFor(20_000);
+
+    assertThat(cluster.listEpochs()).containsOnly(1);
   }
 
   @Test
