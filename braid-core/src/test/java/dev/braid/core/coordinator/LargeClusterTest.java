@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.coordinator.store.StoredState;
 import dev.braid.core.health.WorkerThread;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.placement.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -199,6 +200,22 @@ class LargeClusterTest {
     worker.pauseProcess(6000);
 
     cluster.runUntil(() -> cluster.listEpochs().contains(2), 4000);
+  }
+
+  @Test
+  void startingWorkerKeepsItsSessionThroughASlowStartButNotForever() {
+    cluster.awaitWorkers();
+    TestWorker slowWorker = cluster.startWorker(WORKER_COUNT);
+    TestWorker frozenWorker = cluster.startWorker(WORKER_COUNT + 1);
+    cluster.runFor(1);
+
+    slowWorker.pauseProcess(8000);
+    frozenWorker.pauseProcess(60_000);
+    cluster.runFor(17_000);
+
+    ClusterState state = slowWorker.agent.getClusterState();
+    assertThat(state.getHeader().lastSessionId()).isEqualTo(WORKER_COUNT + 2);
+    assertThat(state.listWorkerNodes()).contains(slowWorker.node).doesNotContain(frozenWorker.node);
   }
 
   /** Starts a job with 32 source workers, and nine owners on each other worker. */

@@ -41,6 +41,9 @@ public final class FailureDetector {
    */
   private static final long JOB_START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A cold JVM needs seconds to decode and apply the state of a large cluster. */
+  private static final long FIRST_HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** Among this many workers, a job's start is likely to find one that lacks CPU time. */
   private static final int JOB_START_MIN_WORKER_COUNT = 128;
 
@@ -495,7 +498,16 @@ public final class FailureDetector {
     return isObserved(liveness)
         ? now >= computeSuspicionNanos(liveness)
         : now - Math.max(observationStartNanos, liveness.joinRequestNanos)
-            >= getReconnectTimeoutNanos();
+            >= (isStartingInLargeCluster(liveness)
+                ? FIRST_HEARTBEAT_TIMEOUT_NANOS
+                : getReconnectTimeoutNanos());
+  }
+
+  /** Such a session gets no tasks before it has a lease, so its silence delays none. */
+  private boolean isStartingInLargeCluster(Liveness liveness) {
+    return liveness.lastHeartbeatNanos == NO_HEARTBEAT
+        && !liveness.hasHadTasks
+        && sessions.size() >= JOB_START_MIN_WORKER_COUNT;
   }
 
   /** A session without tasks is kept, since its successor would get no lease either. */
