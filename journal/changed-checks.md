@@ -531,3 +531,10 @@ A second reader has compared each with its earlier form, and agrees with these v
 | The case `hypervisor` of `SlowWorkerTest` adds a thread lag of 1.2 s to its stolen time. | It had required the [bug](bugs/stolen-time-moves-timely-tasks.md). A new case requires that stolen time alone moves nothing. |
 | `ImpairedWorkerTest.tasksLeaveManySlowWorkers` slows its workers by thread lag in place of stolen time. | It is still an expected failure. With stolen time alone, the tasks should stay. |
 | `LargeClusterTest.roundTripBelowHalfASecondRelievesNobody` delays a worker with owners in place of one with a source. | As strict for owners. Sources [now leave](moving-slow-sources.md) at that delay. |
+
+## Checks that changed with the refill of moved sources
+
+| Change | Verdict |
+| --- | --- |
+| `SlowSourceTest` delays its workers by 400 ms in place of 200. | It had required [needless moves](bugs/sources-move-while-events-are-on-time.md). Its time limits are unchanged, and a new case requires that 250 ms move nothing. |
+| `RecoveryWorkTest.ownerThatFailsJustAfterAMoveOfItsSourceReplaysFromTheBuffer` no longer subtracts the count from before the failure. | That count was -1 for "no statistics yet", so the test could never have passed. It is still an expected failure. |

@@ -40,7 +40,7 @@ pinned for up to 500 ms.
 
 The refill starts 5 s after the restart. At once, it would compete with the replays that are on the
 critical path. In a busy cluster receivers have checkpointed past the gap by then, and nothing is
-read.
+read. A [moved source](bugs/recovery-after-source-move.md) begins earlier.
 
 ## A full buffer drops sections first
 

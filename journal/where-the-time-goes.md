@@ -37,8 +37,8 @@ They cover the time until 90% for the job's start and the rack's recovery, 10 to
 
 - **A source that moves leaves its buffer behind.** An owner's checkpoint is about 65 s old at this size. If it is lost within about that time after a move, the source must read its partition again, and all lost tasks wait for it.
   Every recovery of owners that took over 3 s had such a backfill, and none of the faster ones did. That is a correlation in samples of 10 s, not a profile.
-  [Moving slow sources](../docs/coordination.md#slow-sources) makes this common: 54 source moves were recorded, and the worst recovery, of 12.4 s, followed 24 of them. A move could hand over the buffer, or backfill it beforehand. Neither is built.
-  A restarted source does refill its buffer from 5 s on, unless it has evicted a batch. Nobody has checked why that did not suffice for the later losses.
+  [Moving slow sources](../docs/coordination.md#slow-sources) makes this common: 54 source moves were recorded, and the worst recovery, of 12.4 s, followed 24 of them.
+  The refill began too late and at the wrong end. [That has changed since](bugs/recovery-after-source-move.md), as has [the threshold for such moves](bugs/sources-move-while-events-are-on-time.md), without another run.
   The moves stay all the same: they delay keys on a fault's path, whereas a slow source delays all keys.
 - **Slow machines remain.** The moves came after the first late events. In the 5 s after a source's move, its worst probe took 1.1 s at the median of 48 moves, and 2.1 s at the 90th percentile. The moves also break P4, since no injected fault explains them.
 - **The batch interval and the read.** Halving the interval would take about 60 ms off the median, and double the packets of the machines that already suffer from stolen time. Fewer packets need fewer, larger workers, or relays.

@@ -5,8 +5,8 @@ import dev.braid.core.job.JobPlacement;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
+import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.LoopServices;
-import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * The load of a task's next epoch, begun while its silent worker is not revoked yet. It restores
  * the checkpoint, and a source also reads ahead into its buffer. It gets no message and is never
  * started, so the current epoch does not notice it (R6).
+ *
+ * <p>The target of a source's planned move has one of epoch 0, which only refills the output
+ * buffer.
  */
 final class EarlyLoad {
   private static final Logger LOGGER = LoggerFactory.getLogger(EarlyLoad.class);
@@ -71,6 +74,16 @@ final class EarlyLoad {
     return transferred;
   }
 
+  /** Returns the source task, or null while it is restored and after a failure. */
+  @Nullable SourceTask findSource() {
+    return loaded != null && loaded.getTask() instanceof SourceTask source ? source : null;
+  }
+
+  boolean isRefilling() {
+    SourceTask source = findSource();
+    return loaded != null && (source == null || !source.hasEndedRefill());
+  }
+
   boolean isDue(long nowNanos) {
     return nowNanos >= deadlineNanos;
   }
@@ -100,9 +113,12 @@ final class EarlyLoad {
         assignment.task().kind() == TaskKind.SOURCE
             ? loaded.stepStore(nowNanos)
             : loaded.stepStoreWithoutTask(nowNanos);
-    Task source = loaded.getTask();
+    SourceTask source = findSource();
     if (source != null) {
-      nextNanos = Math.min(nextNanos, source.step(nowNanos));
+      nextNanos =
+          Math.min(
+              nextNanos,
+              assignment.isEarlyLoad() ? source.step(nowNanos) : source.stepRefill(nowNanos));
     }
     deadlineNanos = Math.min(deadlineNanos, nextNanos);
   }

@@ -34,6 +34,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -157,6 +158,9 @@ public final class TaskHost {
         EarlyLoad early = earlyLoads.findLoad(task, jobs.get(task.jobId()));
         if (early != null) {
           runners.get(key).adoptLoad(early);
+        }
+        if (preloaders.containsKey(key)) {
+          runners.get(key).adoptRefill(preloaders.get(key).transferRefill());
         }
       }
     }
@@ -310,12 +314,18 @@ public final class TaskHost {
         preloaders.put(
             key, new TaskPreloader(environment, jobs.get(preload.jobId()).getTopology(), preload));
       }
+      preloaders.get(key).maybeStartRefill(() -> createRefill(preload));
     }
     for (long key : preloaders.keySet().toLongArray()) {
       if (!assignedKeys.contains(key)) {
         preloaders.remove(key).close();
       }
     }
+  }
+
+  private EarlyLoad createRefill(PreloadAssignment source) {
+    return new EarlyLoad(
+        environment, services, Objects.requireNonNull(lease), source, jobs.get(source.jobId()));
   }
 
   private void handleMessage(Message message) {

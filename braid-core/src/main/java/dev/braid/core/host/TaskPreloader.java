@@ -14,14 +14,15 @@ import dev.braid.core.source.SourceWarmUp;
 import dev.braid.core.task.TaskSettings;
 import dev.braid.state.BackupSpecification;
 import dev.braid.state.StatePreloader;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this worker ready for a task that runs elsewhere: its runs are in the disk cache, and its
- * Kafka connections are open. It is no epoch and creates no task, so it cannot subscribe, publish,
- * write or acknowledge (R6).
+ * Kafka connections are open. A moving source also fills its output buffer. It is no epoch and
+ * starts no task, so it cannot subscribe, publish, write or acknowledge (R6).
  *
  * <p>A preload that throws is skipped. If the fault is real, it recurs in the next epoch and fails
  * only that task.
@@ -44,6 +45,11 @@ final class TaskPreloader {
   private @Nullable InputPartition input;
   private @Nullable ResultWriter writer;
   private @Nullable SourceWarmUp warmUp;
+  private @Nullable EarlyLoad refill;
+
+  /** Until then the move waits for {@link #refill}, which the next epoch otherwise continues. */
+  private long refillDeadlineNanos;
+
   private PreloadAssignment assignment;
   private boolean isRefreshing;
   private boolean isClosed;
@@ -110,18 +116,33 @@ final class TaskPreloader {
     }
   }
 
+  /** Fills the output buffer of a moving source with a load from {@code loadFactory}, once. */
+  void maybeStartRefill(Supplier<EarlyLoad> loadFactory) {
+    if (refill == null && input != null && !assignment.isStandby()) {
+      refillDeadlineNanos =
+          environment.clock().getNanos() + environment.settings().refillDelayNanos();
+      runGuarded(() -> refill = loadFactory.get());
+    }
+  }
+
+  /** Returns the load of {@link #maybeStartRefill}, which the caller must then close, or null. */
+  @Nullable EarlyLoad transferRefill() {
+    EarlyLoad transferred = refill;
+    refill = null;
+    return transferred;
+  }
+
   boolean isDue(long nowNanos) {
     return nowNanos >= deadlineNanos;
   }
 
   /** Returns the time of the next call. */
   long step(long nowNanos) {
-    if (nowNanos < deadlineNanos) {
-      return deadlineNanos;
+    if (nowNanos >= deadlineNanos) {
+      deadlineNanos = Clock.NEVER;
+      runGuarded(() -> advancePreload(nowNanos));
     }
-    deadlineNanos = Clock.NEVER;
-    runGuarded(() -> advancePreload(nowNanos));
-    return deadlineNanos;
+    return refill == null ? deadlineNanos : Math.min(deadlineNanos, refill.step(nowNanos));
   }
 
   private void advancePreload(long nowNanos) {
@@ -152,6 +173,10 @@ final class TaskPreloader {
     if (writer != null) {
       writer.close();
     }
+    if (refill != null) {
+      refill.close();
+    }
+    refill = null;
     state = null;
     warmUp = null;
     input = null;
@@ -207,7 +232,11 @@ final class TaskPreloader {
     if (++refreshCount < READY_REFRESH_COUNT) {
       scheduleRefresh(0);
     } else {
-      onReady.run();
+      if (refill == null
+          || !refill.isRefilling()
+          || environment.clock().getNanos() >= refillDeadlineNanos) {
+        onReady.run();
+      }
       scheduleRefresh(drawRefreshIntervalNanos());
     }
   }

@@ -24,6 +24,7 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.core.routing.Shard;
+import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.FinalCheckpoint;
 import dev.braid.core.task.LoopServices;
 import dev.braid.core.task.ReusedEpochException;
@@ -76,6 +77,10 @@ final class TaskRunner {
   private JobPlacement placement;
   private TaskState state = TaskState.RESTORING;
   private @Nullable LoadedTask loaded;
+
+  /** The output buffer that a moving source's preload has filled, until the task starts. */
+  private @Nullable EarlyLoad refill;
+
   private boolean hasLoadedBeforeFence;
   private boolean isLoadedAfterFence;
   private boolean isCheckingNewest;
@@ -139,6 +144,10 @@ final class TaskRunner {
     loaded = early.transferLoad(this::handleEvent);
     hasLoadedBeforeFence = loaded != null;
     handleLoadedEvent(current -> current.handlePlacement(placement));
+  }
+
+  void adoptRefill(@Nullable EarlyLoad preloadRefill) {
+    refill = preloadRefill;
   }
 
   TaskAssignment getAssignment() {
@@ -540,9 +549,20 @@ final class TaskRunner {
   }
 
   private void startTask(Task task) {
+    if (refill != null && task instanceof SourceTask source) {
+      source.continueRefill(refill.findSource());
+    }
+    closeRefill();
     replays.prepareSourceStart();
     task.start();
     setState(TaskState.CATCHING_UP);
+  }
+
+  private void closeRefill() {
+    if (refill != null) {
+      refill.close();
+      refill = null;
+    }
   }
 
   private void handleLoadedEvent(Consumer<LoadedTask> action) {
@@ -664,6 +684,7 @@ final class TaskRunner {
     if (parentPreload != null) {
       parentPreload.close();
     }
+    closeRefill();
     discardLoadedTask();
     endCause = cause;
     stopProgress = StopProgress.NONE;

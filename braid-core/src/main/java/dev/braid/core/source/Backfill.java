@@ -27,11 +27,19 @@ import org.jspecify.annotations.Nullable;
  * receiver, it works on the lowest offset that a receiver waits for, so all who wait share one
  * pass, unless the views take {@link BackfillTurns}. Decoding runs off the event loop, in pieces,
  * several at a time while the {@link ChunkBudget} allows it. With nobody waiting, it refills the
- * buffer of a restarted source.
+ * buffer of a restarted source, from the newest offsets to the oldest.
  */
 final class Backfill {
   private static final long NONE = Long.MAX_VALUE;
   private static final int MAX_CONCURRENT_PIECE_COUNT = 3;
+
+  /** The refill opens a reader for each range, which has at least this many pieces. */
+  private static final int MIN_REFILL_RANGE_PIECE_COUNT = 4;
+
+  /**
+   * A range also has at least this fraction of the offsets above it, since offsets can be sparse.
+   */
+  private static final int REFILL_RANGE_DIVISOR = 4;
 
   /** The task that the backfill works for. */
   interface Listener {
@@ -106,6 +114,10 @@ final class Backfill {
 
   private int permitCount;
   private long refillNanos;
+
+  /** Where the range that the refill reads begins. All ranges above it are complete. */
+  private long refillFromOffset;
+
   private long pieceFromOffset;
   private long pieceToOffset;
   private long pieceExpiryNanos;
@@ -139,12 +151,22 @@ final class Backfill {
             listener::getKnownBatch,
             context::requestStep);
     this.liveStartOffset = sender.getEndOffset();
+    this.refillFromOffset = liveStartOffset;
     this.refillNanos = context.getNanos() + context.getSettings().refillDelayNanos();
   }
 
   /** Makes the backfill read only what a receiver waits for. */
   void disableRefill() {
     refillNanos = Clock.NEVER;
+  }
+
+  /** Ends the delay of a refill that has not ended. */
+  void startRefill() {
+    refillNanos = hasEndedRefill() ? refillNanos : Math.min(refillNanos, context.getNanos());
+  }
+
+  boolean hasEndedRefill() {
+    return refillNanos == Clock.NEVER;
   }
 
   /** Returns the number of records that were read again while a receiver waited for them. */
@@ -340,12 +362,34 @@ final class Backfill {
     if (nowNanos < refillNanos) {
       return NONE;
     }
-    long gapStart = buffer.findGapStart(sender.getTrimOffset());
-    if (gapStart >= liveStartOffset || buffer.hasEvicted()) {
-      refillNanos = Clock.NEVER;
-      return NONE;
+    while (!buffer.hasEvicted()) {
+      long gapStart = buffer.findGapStart(Math.max(refillFromOffset, sender.getTrimOffset()));
+      if (gapStart < liveStartOffset) {
+        return gapStart;
+      }
+      if (refillFromOffset <= sender.getTrimOffset()) {
+        break;
+      }
+      refillFromOffset = findNextRefillRange();
     }
-    return gapStart;
+    refillNanos = Clock.NEVER;
+    return NONE;
+  }
+
+  /**
+   * Returns the start of the range below {@link #refillFromOffset}. A recovery needs the offsets
+   * after its receivers' newest checkpoints, but the trim offset follows their older ones.
+   */
+  private long findNextRefillRange() {
+    long minLength = (long) MIN_REFILL_RANGE_PIECE_COUNT * context.getSettings().backfillRecords();
+    long offset =
+        refillFromOffset
+            - Math.max(minLength, (liveStartOffset - refillFromOffset) / REFILL_RANGE_DIVISOR);
+    boolean canStartPiece =
+        offset > sender.getTrimOffset()
+            && hotSets.isInHistory(offset)
+            && gaps.findOmittedStart(offset).isEmpty();
+    return canStartPiece ? offset : sender.getTrimOffset();
   }
 
   /** Starts the pieces after the last one, while the lowest waiting receiver needs the first. */

@@ -2,6 +2,7 @@ package dev.braid.core.source;
 
 import dev.braid.base.memory.PoolAccount;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -33,6 +34,13 @@ final class OutputBuffer {
   void addBatch(DeltaBatch batch) {
     DeltaBatch replaced = batchesByOffset.put(batch.fromOffset(), batch);
     memory.addBytes(batch.getMemoryBytes() - (replaced == null ? 0 : replaced.getMemoryBytes()));
+  }
+
+  /** Moves the batches that end by {@code endOffset} to {@code target}, and drops the others. */
+  void transferBatches(OutputBuffer target, long endOffset) {
+    List<DeltaBatch> batches = List.copyOf(batchesByOffset.values());
+    discardBefore(Long.MAX_VALUE);
+    batches.stream().filter(batch -> batch.toOffset() <= endOffset).forEach(target::addBatch);
   }
 
   /** Returns a batch that continues the receiver's deltas from {@code cursor}, or null. */

@@ -115,6 +115,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private BatchChecksum capturedChecksum;
   private long truncationCheckCount;
   private boolean isCurrent;
+
+  /** Whether this epoch follows a planned move, so that its refill competes with no recovery. */
+  private boolean isMoved;
+
   private long offsetsResponseCount;
 
   /** All earlier epochs were fenced before this time. */
@@ -330,6 +334,9 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
     deadline = Math.min(deadline, sender.step(nowNanos));
     if (wasPaced && !receivers.isMajorityBehind(nowNanos)) {
       deadline = nowNanos;
+    }
+    if (isMoved && isCurrent) {
+      backfill.startRefill();
     }
     deadline = Math.min(deadline, backfill.step(nowNanos));
     trimBuffer();
@@ -549,6 +556,35 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   @Override
   public void handleLoss(int receiver, Diagnosis.Kind kind, long resumeOffset, String cause) {
     sender.refuseReplay(receiver, kind, resumeOffset, cause);
+  }
+
+  /**
+   * Replaces {@link #step} in a load that is never started, on the target of a planned move. It
+   * reads only below the restored position, where the checkpoint verifies each record (R3).
+   */
+  public long stepRefill(long nowNanos) {
+    backfill.startRefill();
+    long deadline = backfill.step(nowNanos);
+    trimBuffer();
+    return deadline;
+  }
+
+  public boolean hasEndedRefill() {
+    return backfill.hasEndedRefill();
+  }
+
+  /**
+   * Declares that this epoch follows a planned move, and takes the batches of {@code preloaded},
+   * which has run only {@link #stepRefill}. A repair, a rule switch or a rescale makes them
+   * invalid.
+   */
+  public void continueRefill(@Nullable SourceTask preloaded) {
+    isMoved = true;
+    if (preloaded != null
+        && preloaded.context.getTopology().equals(context.getTopology())
+        && context.getPlacement().listInputLosses().isEmpty()) {
+      preloaded.buffer.transferBatches(buffer, restoredPosition);
+    }
   }
 
   public void setReplayedOffset(long replayedOffset) {

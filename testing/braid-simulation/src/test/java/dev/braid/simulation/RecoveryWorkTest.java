@@ -6,6 +6,7 @@ import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -107,26 +108,84 @@ class RecoveryWorkTest {
     job.assertConverges();
   }
 
+  /** The source has no checkpoint before its handover, so its preload can refill nothing. */
   @Test
   void ownerThatFailsJustAfterAMoveOfItsSourceReplaysFromTheBuffer() {
-    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 60 * SECOND);
-    assertThat(job.getMachine(job.owner)).isNotEqualTo(job.getMachine(ScriptedJob.SOURCE));
-    job.runWithLoad(3 * SECOND);
-    job.faults.drainWorker(
-        job.getMachine(ScriptedJob.SOURCE), job.simulation.getCluster().listCoordinators().get(0));
-    job.runUntilEpoch(ScriptedJob.SOURCE, 2);
-    job.runUntilRunning(ScriptedJob.SOURCE);
-    long previousCount = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS);
+    long count = countBackfilledRecordsAfterMove(0);
 
-    job.restartTasks(job.owner);
-    job.simulation.runFor(2 * SECOND);
-
-    long count = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS) - previousCount;
-    job.assertConverges();
     expectFailure(
         "A recovery soon after a source's move is slow",
         "backfilled records",
         () -> assertThat(count).as("backfilled records").isZero());
+  }
+
+  @Test
+  void movedSourceRefillsItsBufferWithoutDelay() {
+    assertThat(countBackfilledRecordsAfterMove(200 * MILLISECOND)).isZero();
+  }
+
+  @Test
+  void targetOfAMoveFillsTheOutputBufferBeforeTheHandover() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.aggregateCount = 160;
+              options.replayBudget = 2000;
+              options.checkpointIntervalNanos = 600 * SECOND;
+            });
+    TaskId owner =
+        job.simulation.getTopology().listTasks().stream()
+            .filter(task -> task.kind() == TaskKind.AGGREGATE)
+            .filter(task -> !job.getMachine(task).equals(job.getMachine(ScriptedJob.SOURCE)))
+            .findFirst()
+            .orElseThrow();
+    job.produceColdEvents(0, 2500);
+    job.runUntilCheckpoint(ScriptedJob.SOURCE);
+    assertThat(job.getMetric(owner, TaskMetric.CHECKPOINTS)).isZero();
+
+    moveTask(job, ScriptedJob.SOURCE);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.faults.restartTask(owner, 0);
+    job.simulation.runFor(SECOND);
+    fetches.releaseItems();
+    job.runUntilRunning(owner);
+
+    // Only the offsets after the source's checkpoint were left.
+    assertThat(job.getEpoch(owner)).isEqualTo(2);
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS))
+        .isBetween(0L, 500L);
+    job.assertConverges();
+  }
+
+  @Test
+  void refillReachesTheNewestCheckpointsBeforeTheTrimOffset() {
+    ScriptedJob job =
+        new ScriptedJob(
+            options -> {
+              options.checkpointIntervalNanos = 600 * SECOND;
+              options.backfillRecords = 32;
+            });
+    job.produceColdEvents(0, 2000);
+    job.simulation.runFor(SECOND);
+    moveTask(job, job.owner);
+    job.produceColdEvents(0, 100);
+    job.simulation.runFor(SECOND);
+    long fullBufferBytes = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BUFFER_BYTES);
+
+    moveTask(job, ScriptedJob.SOURCE);
+    job.simulation.runUntil(
+        "a quarter of the buffer is refilled",
+        () -> job.getMetric(ScriptedJob.SOURCE, TaskMetric.BUFFER_BYTES) >= fullBufferBytes / 4);
+    var fetches = job.holdKafkaRequests(ScriptedJob.SOURCE, "fetch");
+    job.faults.restartTask(job.owner, 0);
+    job.simulation.runFor(2 * SECOND);
+
+    assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BUFFER_BYTES))
+        .isLessThan(fullBufferBytes * 3 / 4);
+    assertThat(job.getEpoch(job.owner)).isEqualTo(3);
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.RUNNING);
+    fetches.releaseItems();
+    job.assertConverges();
   }
 
   @Test
@@ -217,6 +276,30 @@ class RecoveryWorkTest {
     assertThat(job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS))
         .isBetween(0L, 500L);
     job.assertConverges();
+  }
+
+  /** Restarts an owner {@code delayNanos} after its moved source has begun to run. */
+  private static long countBackfilledRecordsAfterMove(long delayNanos) {
+    ScriptedJob job = new ScriptedJob(options -> options.checkpointIntervalNanos = 60 * SECOND);
+    assertThat(job.getMachine(job.owner)).isNotEqualTo(job.getMachine(ScriptedJob.SOURCE));
+    job.runWithLoad(3 * SECOND);
+    moveTask(job, ScriptedJob.SOURCE);
+    job.simulation.runFor(delayNanos);
+
+    job.restartTasks(job.owner);
+    job.simulation.runFor(2 * SECOND);
+
+    long count = job.getMetric(ScriptedJob.SOURCE, TaskMetric.BACKFILLED_RECORDS);
+    job.assertConverges();
+    return count;
+  }
+
+  private static void moveTask(ScriptedJob job, TaskId task) {
+    int epoch = job.getEpoch(task);
+    job.faults.drainWorker(
+        job.getMachine(task), job.simulation.getCluster().listCoordinators().get(0));
+    job.runUntilEpoch(task, epoch + 1);
+    job.runUntilRunning(task);
   }
 
   private static TaskId getOtherOwner(ScriptedJob job) {
