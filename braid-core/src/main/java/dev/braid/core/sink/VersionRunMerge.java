@@ -2,6 +2,7 @@ package dev.braid.core.sink;
 
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,14 @@ final class VersionRunMerge {
     return cursors.size();
   }
 
-  /** Merges about {@code maxEntryCount} entries, and returns the output once it is complete. */
-  @Nullable VersionRun mergeEntries(int maxEntryCount) {
-    for (int entryCount = 0; entryCount < maxEntryCount && !heads.isEmpty(); entryCount++) {
+  /**
+   * Merges about {@code maxEntryCount} entries, or until {@code isStepComplete}, and returns the
+   * output once it is complete.
+   */
+  @Nullable VersionRun mergeEntries(int maxEntryCount, BooleanSupplier isStepComplete) {
+    for (int entryCount = 0;
+        entryCount < maxEntryCount && !heads.isEmpty() && !isStepComplete.getAsBoolean();
+        entryCount++) {
       VersionEntry merged = takeEntry();
       for (; !heads.isEmpty() && heads.element().entry().compareKeyTo(merged) == 0; entryCount++) {
         merged = takeEntry();

@@ -45,7 +45,7 @@ final class WrittenVersions {
     disk.checkOpen();
     if (buffer.getEntryCount() >= maxBufferEntryCount) {
       flushBuffer();
-      mergeRuns(findRunsOfOneLevel());
+      mergeRuns(findRunsOfOneLevel(), Integer.MAX_VALUE);
     }
     buffer.mergeEntry(entry);
   }
@@ -60,7 +60,7 @@ final class WrittenVersions {
       buffer = new VersionBuffer();
     }
     if (runs.size() > 1) {
-      mergeRuns(Math.max(0, runs.size() - MERGE_RUN_COUNT));
+      mergeRuns(Math.max(0, runs.size() - MERGE_RUN_COUNT), FrameLookup.MAX_STEP_READ_COUNT);
     }
     return runs.size() <= 1;
   }
@@ -109,7 +109,8 @@ final class WrittenVersions {
   }
 
   /** Continues the running merge, or else starts one at {@code firstIndex} unless that is -1. */
-  private void mergeRuns(int firstIndex) {
+  private void mergeRuns(int firstIndex, int maxReadCount) {
+    long endReadCount = disk.getReadCount() + maxReadCount;
     if (merge == null) {
       if (firstIndex < 0) {
         return;
@@ -119,7 +120,10 @@ final class WrittenVersions {
           new VersionRunMerge(
               disk, runs.subList(firstIndex, Math.min(runs.size(), firstIndex + MERGE_RUN_COUNT)));
     }
-    VersionRun output = merge.mergeEntries(MERGE_STEP_BUFFER_COUNT * maxBufferEntryCount);
+    VersionRun output =
+        merge.mergeEntries(
+            MERGE_STEP_BUFFER_COUNT * maxBufferEntryCount,
+            () -> disk.getReadCount() >= endReadCount);
     if (output != null) {
       runs.subList(firstMergedIndex, firstMergedIndex + merge.getRunCount()).clear();
       runs.add(firstMergedIndex, output);

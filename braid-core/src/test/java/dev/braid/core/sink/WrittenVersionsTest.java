@@ -99,6 +99,20 @@ class WrittenVersionsTest {
   }
 
   @Test
+  void runsAreMergedForLookupsInStepsWithFewReads() {
+    WrittenVersions versions = new WrittenVersions(files, 16_384, new VersionHasher(1));
+    IntStream.range(0, 80_000).forEach(key -> addRecord(versions, key, key));
+
+    for (boolean isPrepared = false; !isPrepared; ) {
+      readCount = 0;
+      isPrepared = versions.prepareLookups();
+      assertThat(readCount).isLessThanOrEqualTo(FrameLookup.MAX_STEP_READ_COUNT);
+    }
+
+    assertThat(findEntry(versions, 79_999).valueHash()).isEqualTo(79_999);
+  }
+
+  @Test
   void corruptFileFailsTheLookup() {
     WrittenVersions versions = createVersionsOnDisk();
     entries.values().forEach(content -> content[2 * Long.BYTES] ^= 1);
