@@ -64,7 +64,9 @@ final class Combiner {
   private final LongArrayList rowOffsets = new LongArrayList();
 
   /**
-   * Whether a record has at most one delta, which neither erases others nor depends on their order.
+   * Whether a record has at most one delta, which neither erases others nor depends on their order,
+   * and has no blob. Each delta with a blob makes its owner copy the row's sketch on the event
+   * loop.
    */
   private final boolean permitsUncombinedRows;
 
@@ -89,6 +91,7 @@ final class Combiner {
     this.permitsUncombinedRows =
         !topology.plan().deduplicates()
             && !layout.canErase()
+            && layout.getBlobCount() == 0
             && topology.plan().views().get(view).unnests().isEmpty()
             && (window == null || window.countWindowsPerEvent() == 1);
     firstRows.defaultReturnValue(END_OF_LIST);

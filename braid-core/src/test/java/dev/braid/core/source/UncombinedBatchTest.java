@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
 import dev.braid.base.bytes.ByteWriter;
+import dev.braid.core.accumulator.TextSelection;
 import dev.braid.core.channel.EntryCodec;
 import dev.braid.core.channel.Marker;
 import dev.braid.core.connector.RecordBatch;
@@ -11,7 +12,11 @@ import dev.braid.core.connector.SampleRecords;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.Parallelism;
 import dev.braid.core.job.SampleTopologies;
+import dev.braid.core.plan.Aggregate;
+import dev.braid.core.plan.Expression;
+import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.RowLayout;
+import dev.braid.core.plan.ViewPlan;
 import it.unimi.dsi.fastutil.longs.LongSortedSets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,6 +79,35 @@ class UncombinedBatchTest {
   void batchThatBeganCombinedOrHasLostItsSectionsServesNoCursorInside() {
     assertThat(buildUncombinedBatch(BLOCK_SIZE).canServe(0, BLOCK_SIZE / 2)).isFalse();
     assertThat(buildUncombinedBatch(0).retainSections(receiver -> false).canServe(0, 1)).isFalse();
+  }
+
+  @Test
+  void viewWithABlobStaysCombined() {
+    ViewPlan sellers = TOPOLOGY.plan().views().get(0);
+    ViewPlan view =
+        new ViewPlan(
+            sellers.name(),
+            new RowLayout(1, 0, 0, 0, List.of(new TextSelection(TextSelection.Order.MAX))),
+            Expression.TRUE,
+            sellers.keyColumns(),
+            List.of(
+                new Aggregate(
+                    Aggregate.Function.BLOB,
+                    new Expression.ColumnReference(3),
+                    Expression.TRUE,
+                    0)),
+            sellers.outputColumns().subList(0, 1),
+            null,
+            0);
+    BatchBuilder builder =
+        new BatchBuilder(
+            TOPOLOGY.withPlan(new JobPlan(TOPOLOGY.plan().source(), List.of(view), List.of())), 0);
+    builder.setLimits(LIMITS);
+    builder.setCombining(false);
+
+    builder.addRecords(records.get(0), BLOCK_SIZE);
+
+    assertThat(builder.finishBatch().canServe(0, 1)).isFalse();
   }
 
   private DeltaBatch buildUncombinedBatch(long firstUncombinedOffset) {
