@@ -22,6 +22,4 @@ A batch with an UNNEST checks its deadline after every record.
 **Cost.** Records beyond the limit are rejected. The sources of stored views with UNNEST wait for one write of the cluster state after the upgrade. A record that is in the
 topic before that switch still has no limit, and needs a skip if it stops its source.
 
-**Not fixed.** A second independent test multiplied the limit by 200 `ILIKE` expressions, and ended two workers again. A lower limit for each step only moves that number.
-The fix to try divides the limit by the number of a view's limited steps, and shares a step only between views with the same divisor. It changes V5, so after a release it needs new rules.
-`UnnestLimitTest.recordIsRejectedIfManyExpressionsTogetherAreCostly` is expected to fail.
+A second independent test multiplied the limit by [200 expressions](many-expressions-end-workers.md).

@@ -16,7 +16,7 @@ record Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit, TimeZ
   static final int POSTGRES_CONVERSIONS_VERSION = 1;
   static final int MONOTONIC_DISTINCT_VERSION = 2;
   static final int POSTGRES_TIME_ROUNDING_VERSION = ViewPlan.V3_RULES_LANGUAGE_VERSION + 1;
-  static final int CURRENT_VERSION = ViewPlan.EXACT_MERGE_LANGUAGE_VERSION;
+  static final int CURRENT_VERSION = ViewPlan.V6_RULES_LANGUAGE_VERSION;
 
   /** Creates the dialect of a view that is not stored. */
   Dialect(int languageVersion, @Nullable TimestampUnit timestampUnit) {

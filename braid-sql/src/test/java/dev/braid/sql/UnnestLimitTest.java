@@ -12,10 +12,12 @@ import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds on the time and the memory that one record takes. */
@@ -28,6 +30,9 @@ class UnnestLimitTest {
   private static final String TAGS =
       "SELECT COUNT(*) AS n FROM s CROSS JOIN UNNEST(tags) WITH ORDINALITY AS t(tag, tag_index) ";
   private static final String WORK_FAILURE = "bytes that it may read for one record";
+
+  private static final String RECORDS = "SELECT COUNT(*) AS n FROM s ";
+  private static final String VIEW_WORK_FAILURE = "its expressions together exceed the limit";
 
   private final long[] deltaCounts = new long[64];
 
@@ -53,21 +58,106 @@ class UnnestLimitTest {
     assertThat(deltaCounts).startsWith(70, 170);
   }
 
-  @Test
-  void recordIsRejectedIfManyExpressionsTogetherAreCostly() throws Exception {
-    String conditions =
-        IntStream.range(0, 200)
-            .mapToObj("STARTS_WITH(body, tag || '%d')"::formatted)
-            .collect(Collectors.joining(" OR "));
-    RecordEvaluator evaluator =
-        new RecordEvaluator(compileViews(List.of(TAGS + "GROUP BY " + conditions)), InputRules.V2);
+  @ParameterizedTest
+  @CsvSource({"true, 70, 800000", "false, 1, 4000000"})
+  void recordIsRejectedIfManyExpressionsTogetherAreCostly(
+      boolean hasUnnest, int tagCount, int textBytes) throws Exception {
+    String select = hasUnnest ? TAGS : RECORDS;
+    String prefix = hasUnnest ? "tag || " : "";
+    // The cheap view shares the last step of the costly one.
+    JobPlan plan =
+        compileViews(
+            List.of(
+                select + "GROUP BY " + joinConditions(prefix, 0, 200),
+                select
+                    + "WHERE NOT "
+                    + joinConditions(prefix, 199, 200)
+                    + " GROUP BY body IS NULL"));
+    RecordEvaluator evaluator = new RecordEvaluator(plan, InputRules.V2);
 
-    String rejection = evaluateRecord(evaluator, formatRecord(70, 800_000));
+    assertThat(evaluateRecord(evaluator, formatRecord(tagCount, textBytes)))
+        .startsWith("in view v0: " + VIEW_WORK_FAILURE);
+    assertThat(deltaCounts).startsWith(0, tagCount);
+    assertThat(evaluateRecord(evaluator, formatRecord(tagCount, 10_000))).isNull();
+    assertThat(deltaCounts).startsWith(tagCount, 2L * tagCount);
+  }
+
+  @Test
+  void storedViewCountsARecordBeyondTheLimitOfAViewAndReportsProgress() throws Exception {
+    JobPlan plan = compileViews(List.of(TAGS + "GROUP BY " + joinConditions("tag || ", 0, 200)));
+    RecordEvaluator evaluator = new RecordEvaluator(plan, InputRules.V5);
+    AtomicInteger reportCount = new AtomicInteger();
+    evaluator.setProgressListener(reportCount::incrementAndGet);
+
+    assertThat(evaluateRecord(evaluator, formatRecord(70, 800_000))).isNull();
+
+    assertThat(deltaCounts).startsWith(70);
+    assertThat(reportCount).hasValue(70 * 200 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"body LIKE '%PART%'", "STRPOS(body, 'PART')", "LENGTH(REPLACE(body, 'PART', ''))"})
+  void quadraticSearchIsRejected(String expression) throws Exception {
+    RecordEvaluator evaluator =
+        new RecordEvaluator(
+            compileViews(
+                List.of(
+                    RECORDS + "GROUP BY " + expression.replace("PART", "x".repeat(1000) + "y"))),
+            InputRules.V2);
+
+    assertThat(evaluateRecord(evaluator, formatRecord(0, 300_000))).contains(VIEW_WORK_FAILURE);
+    assertThat(evaluateRecord(evaluator, formatRecord(0, 10_000))).isNull();
+    assertThat(deltaCounts).startsWith(1);
+  }
+
+  @Test
+  void recordIsRejectedIfItsComputedTextsTogetherAreLarge() throws Exception {
+    RecordEvaluator evaluator =
+        new RecordEvaluator(compileViews(List.of(createConcatenations(0, 100))), InputRules.V2);
+
+    assertThat(measureAllocatedBytes(evaluator, formatRecord(0, 900_000))).isLessThan(64 << 20);
+    assertThat(deltaCounts).startsWith(0);
+    assertThat(evaluateRecord(evaluator, formatRecord(0, 200_000))).isNull();
+    assertThat(evaluateRecord(evaluator, formatRecord(0, 200_000))).isNull();
+  }
+
+  @Test
+  void computedTextsOfManyViewsFitASmallHeap() throws Exception {
+    List<String> queries =
+        IntStream.range(0, 8)
+            .mapToObj(view -> createConcatenations(16 * view, 16 * view + 16))
+            .toList();
+    RecordEvaluator evaluator = new RecordEvaluator(compileViews(queries), InputRules.V2);
+
+    long allocatedBytes = measureAllocatedBytes(evaluator, formatRecord(0, 900_000));
 
     ExpectedFailure.expectFailure(
-        "One record under hundreds of text expressions ends workers",
-        "the rejection",
-        () -> assertThat(rejection).as("the rejection").isNotNull());
+        "Computed texts of many views can fill a heap",
+        "the allocated bytes",
+        () -> assertThat(allocatedBytes).as("the allocated bytes").isLessThan(64 << 20));
+  }
+
+  @Test
+  void secondPassOverTheRowsDoesNotCountTowardTheLimit() throws Exception {
+    String query = TAGS + "WHERE NOT (" + joinConditions("tag || ", 0, 20) + ") GROUP BY tag";
+    RecordEvaluator evaluator =
+        new RecordEvaluator(compileViews(Collections.nCopies(48, query)), InputRules.V2);
+
+    assertThat(evaluateRecord(evaluator, formatRecord(10_000, 1000))).isNull();
+    assertThat(IntStream.range(0, 48)).allMatch(view -> deltaCounts[view] == 10_000);
+  }
+
+  @Test
+  void viewThatExcludesTheRecordIsNotRejectedForTheRowsOfAnother() throws Exception {
+    List<String> queries =
+        List.of(
+            TAGS + "WHERE body = 'a' GROUP BY " + joinConditions("tag || ", 0, 200),
+            TAGS + "GROUP BY tag");
+    RecordEvaluator evaluator = new RecordEvaluator(compileViews(queries), InputRules.V2);
+
+    assertThat(evaluateRecord(evaluator, formatRecord(70, 800_000))).isNull();
+    assertThat(deltaCounts).startsWith(0, 70);
   }
 
   @Test
@@ -116,6 +206,25 @@ class UnnestLimitTest {
     byte[] record = json.getBytes(UTF_8);
     return evaluator.evaluateRecord(
         record, 0, record.length, (view, key, offset, length, words, blobs) -> deltaCounts[view]++);
+  }
+
+  private long measureAllocatedBytes(RecordEvaluator evaluator, String json) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    evaluateRecord(evaluator, json);
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static String createConcatenations(int fromIndex, int toIndex) {
+    return IntStream.range(fromIndex, toIndex)
+        .mapToObj("'%d' || body = 'a'"::formatted)
+        .collect(Collectors.joining(" OR ", RECORDS + "GROUP BY ", ""));
+  }
+
+  private static String joinConditions(String prefix, int fromIndex, int toIndex) {
+    return IntStream.range(fromIndex, toIndex)
+        .mapToObj(index -> "STARTS_WITH(body, %s'%d')".formatted(prefix, index))
+        .collect(Collectors.joining(" OR "));
   }
 
   private static String formatRecord(int tagCount, int textBytes) {

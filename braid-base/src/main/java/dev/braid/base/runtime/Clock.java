@@ -13,4 +13,9 @@ public interface Clock {
 
   /** Returns the wall-clock time in milliseconds since 1970. It may jump in either direction. */
   long getWallMillis();
+
+  /**
+   * Restarts the calling thread's timeout for a hang, during a long computation that is bounded.
+   */
+  default void reportProgress() {}
 }

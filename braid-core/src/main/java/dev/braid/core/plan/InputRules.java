@@ -30,7 +30,13 @@ public enum InputRules {
    * {@link #V4}, except that an expression under UNNEST fails once it has read too many bytes of
    * one record, and that an invalid Avro logical type is ignored.
    */
-  V5;
+  V5,
+
+  /**
+   * {@link #V5}, except that a view rejects a record of which all its expressions together have
+   * read too many bytes.
+   */
+  V6;
 
   public boolean isAtLeast(InputRules other) {
     return compareTo(other) >= 0;

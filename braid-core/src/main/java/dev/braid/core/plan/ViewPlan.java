@@ -60,6 +60,9 @@ public record ViewPlan(
   /** From this language version on, a view applies {@link InputRules#V5} to all records. */
   public static final int V5_RULES_LANGUAGE_VERSION = 6;
 
+  /** From this language version on, a view applies {@link InputRules#V6} to all records. */
+  public static final int V6_RULES_LANGUAGE_VERSION = 7;
+
   public ViewPlan {
     keyColumns = List.copyOf(keyColumns);
     aggregates = List.copyOf(aggregates);
@@ -249,6 +252,9 @@ public record ViewPlan(
    * Returns the rules of conversions in outputs. A switch would change rows without a new version.
    */
   public InputRules selectOutputRules() {
+    if (languageVersion >= V6_RULES_LANGUAGE_VERSION) {
+      return InputRules.V6;
+    }
     if (languageVersion >= V5_RULES_LANGUAGE_VERSION) {
       return InputRules.V5;
     }

@@ -7,6 +7,7 @@ import dev.braid.core.plan.ComparisonOperator;
 import dev.braid.core.plan.Expression;
 import dev.braid.core.plan.InputRules;
 import dev.braid.core.plan.Operation;
+import dev.braid.core.plan.ViewPlan;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +39,13 @@ final class ExpressionProgram {
   /** By an array and a subscript. */
   private final Map<List<Expression>, ElementDecoder> elementDecoders = new LinkedHashMap<>();
 
+  /** The nodes of the steps that run the {@link #elementDecoders}. */
+  private final Map<List<Expression>, Node> elementStepNodes = new HashMap<>();
+
   private final List<ExpressionProgram> innerPrograms = new ArrayList<>(0);
   private final @Nullable Enclosure enclosure;
   private final WorkLimit workLimit = new WorkLimit();
+  private final RecordWork recordWork;
   private Runnable[] steps = new Runnable[8];
   private int stepCount;
 
@@ -64,6 +70,10 @@ final class ExpressionProgram {
     this.enclosure = enclosure;
     this.inputFinder = inputFinder;
     this.rules = rules;
+    this.recordWork =
+        enclosure == null
+            ? new RecordWork(rules.isAtLeast(InputRules.V6))
+            : enclosure.program.recordWork;
   }
 
   /** Creates an empty program over the columns of the record that {@code decoder} has decoded. */
@@ -112,8 +122,24 @@ final class ExpressionProgram {
         mayBeWide ? Expression.Call.of(Operation.CHECK_64_BITS, expression) : expression);
   }
 
+  /** Makes the steps of all expressions of {@code plan} count as the work of {@code view}. */
+  void addViewWork(int view, ViewPlan plan) {
+    recordWork.addView(view);
+    plan.listRecordExpressions().forEach(each -> addExpression(each).addViews(1L << view));
+  }
+
+  RecordWork getRecordWork() {
+    return recordWork;
+  }
+
   /** Evaluates every added expression on the current inputs, and returns whether any has failed. */
   boolean evaluateExpressions() {
+    if (enclosure == null) {
+      if (recordWork.isCostly()) {
+        clearComputedValues();
+      }
+      recordWork.startRecord();
+    }
     while (!failedNodes.isEmpty()) {
       failedNodes.remove(failedNodes.size() - 1).value.failure = null;
     }
@@ -176,8 +202,11 @@ final class ExpressionProgram {
       Value[] values = Arrays.stream(operands).map(operand -> operand.value).toArray(Value[]::new);
       computedValues.add(node.value);
       addStep(
+          node,
           compileStep(expression, values, node),
-          WorkLimit.createEstimator(expression, values),
+          enclosure == null && WorkLimit.isBoundedByLiterals(expression)
+              ? null
+              : WorkLimit.createEstimator(expression, values),
           () -> failNode(node, WorkLimit.FAILURE));
     }
     return node;
@@ -189,24 +218,41 @@ final class ExpressionProgram {
     failedNodes.add(node);
   }
 
-  private void addStep(Runnable step, @Nullable LongSupplier workBytes, Runnable onExceeded) {
+  private void addStep(
+      Node node, Runnable step, @Nullable LongSupplier workBytes, Runnable onExceeded) {
     steps = ObjectArrays.grow(steps, stepCount + 1);
-    steps[stepCount++] =
-        workBytes != null && enclosure != null && rules.isAtLeast(InputRules.V5)
-            ? workLimit.limitStep(step, workBytes, onExceeded)
-            : step;
+    steps[stepCount++] = workBytes == null ? step : limitStep(node, step, workBytes, onExceeded);
+  }
+
+  /** Returns a step that runs {@code onExceeded} in place of {@code step} beyond a limit. */
+  private Runnable limitStep(
+      Node node, Runnable step, LongSupplier workBytes, Runnable onExceeded) {
+    LongPredicate stepCounter =
+        enclosure != null && rules.isAtLeast(InputRules.V5) ? workLimit.createCounter() : null;
+    return () -> {
+      long byteCount = workBytes.getAsLong();
+      if ((stepCounter == null || stepCounter.test(byteCount))
+          && recordWork.tryAddBytes(node.getViews(), byteCount)) {
+        step.run();
+      } else {
+        onExceeded.run();
+      }
+    };
   }
 
   /** All columns of one element share the step that decodes it. */
   private Node compileElement(Expression.ArrayElement element, Node[] operands) {
     JsonArray array = Objects.requireNonNull(operands[0].value.array);
     Value subscript = operands[1].value;
-    boolean hasStep = elementDecoders.containsKey(element.listOperands());
     ElementDecoder decoder =
         elementDecoders.computeIfAbsent(element.listOperands(), unused -> array.createDecoder());
     Node node = new Node(element, decoder.getColumns().getColumnValue(element.column()), operands);
-    if (!hasStep) {
+    Node stepNode = elementStepNodes.putIfAbsent(element.listOperands(), node);
+    if (stepNode != null) {
+      node.shareStep(stepNode);
+    } else {
       addStep(
+          node,
           () -> {
             // An array with an invalid element is NULL, so this returns no reason.
             array.decodeElement(subscript.isNull ? 0 : subscript.number, decoder);
@@ -226,7 +272,7 @@ final class ExpressionProgram {
   private Runnable compileStep(Expression expression, Value[] operands, Node node) {
     Value result = node.value;
     if (expression instanceof Expression.Call call) {
-      return compileCall(bindOperation(call, operands, result), operands, node);
+      return compileCall(bindOperation(call, operands, node), operands, node);
     }
     if (expression instanceof Expression.UserCall call) {
       return compileCall(new UserOperator(call.function(), operands, result), operands, node);
@@ -267,7 +313,8 @@ final class ExpressionProgram {
     throw new IllegalArgumentException(expression + " is not an input of this program");
   }
 
-  private Operator bindOperation(Expression.Call call, Value[] arguments, Value result) {
+  private Operator bindOperation(Expression.Call call, Value[] arguments, Node node) {
+    Value result = node.value;
     return switch (call.operation().getGroup()) {
       case ARITHMETIC -> new ArithmeticOperator(call.operation(), arguments, result);
       case CONVERSION -> {
@@ -280,7 +327,7 @@ final class ExpressionProgram {
       }
       case BLOB -> new BlobOperator(call.operation(), arguments, result);
       case TEXT -> {
-        TextOperator operator = new TextOperator(call.operation(), arguments, result);
+        TextOperator operator = new TextOperator(call.operation(), arguments, node, recordWork);
         textOperators.add(operator);
         yield operator;
       }

@@ -48,7 +48,11 @@ final class FailureCheck {
     for (int index = 0; reason == null && index < guardCount; index++) {
       reason = aggregateGuards.get(index).findFailure();
     }
-    return reason == null ? null : "in view " + viewName + ": " + reason;
+    return reason == null ? null : formatReason(reason);
+  }
+
+  String formatReason(String reason) {
+    return "in view " + viewName + ": " + reason;
   }
 
   private boolean isErasure() {

@@ -16,6 +16,12 @@ final class Node {
   private final Node[] operands;
   private final boolean canFail;
 
+  /** The node whose step computes this value. It is another one for most columns of an element. */
+  private Node stepNode = this;
+
+  /** The views that need this node's step, as a set of {@link RecordWork}. */
+  private long views;
+
   Node(Expression expression, Value value, Node... operands) {
     this.expression = expression;
     this.value = value;
@@ -27,6 +33,24 @@ final class Node {
             || expression instanceof Expression.UserCall
             || expression instanceof Expression.AtTimeZone
             || Arrays.stream(operands).anyMatch(operand -> operand.canFail);
+  }
+
+  void shareStep(Node other) {
+    stepNode = other;
+  }
+
+  void addViews(long addedViews) {
+    if ((addedViews & ~views) != 0) {
+      views |= addedViews;
+      stepNode.addViews(addedViews);
+      for (Node operand : operands) {
+        operand.addViews(addedViews);
+      }
+    }
+  }
+
+  long getViews() {
+    return views;
   }
 
   /** Returns the reason for a failure that the current value depends on, or null. */

@@ -76,6 +76,7 @@ public final class RecordEvaluator {
               unused -> new DeltaEvaluator(view, program));
       evaluatedViews[index] = new ViewEvaluator(index, view, program, delta);
       failureChecks[index] = new FailureCheck(view, program);
+      program.addViewWork(index, view);
     }
     keyedViews =
         Arrays.stream(evaluatedViews).filter(Objects::nonNull).toArray(ViewEvaluator[]::new);
@@ -109,7 +110,7 @@ public final class RecordEvaluator {
       return reason;
     }
     boolean hasFailure = program.evaluateExpressions() || decoder.hasInvalidValue();
-    if (hasFailure || hasUnnest) {
+    if (hasFailure || hasUnnest || program.getRecordWork().getExceededViews() != 0) {
       return evaluateViewsSeparately(hasFailure, deltas);
     }
     for (ViewEvaluator view : keyedViews) {
@@ -153,6 +154,16 @@ public final class RecordEvaluator {
   /** Returns whether one small record can take as long as thousands of others. */
   public boolean hasUnnest() {
     return hasUnnest;
+  }
+
+  /** Returns whether the last record has taken as long as hundreds of usual ones. */
+  public boolean isLastRecordCostly() {
+    return program.getRecordWork().isCostly();
+  }
+
+  /** {@code listener} runs every few milliseconds during the evaluation of a costly record. */
+  public void setProgressListener(Runnable listener) {
+    program.getRecordWork().setProgressListener(listener);
   }
 
   /** Adds the epoch numbers of all records so far. {@code scope} names the plan in a message. */
@@ -201,6 +212,9 @@ public final class RecordEvaluator {
     UnnestedView unnested = unnestedViews.findView(view);
     if (unnested != null) {
       return unnested.getRejection();
+    }
+    if ((program.getRecordWork().getExceededViews() & (1L << view)) != 0) {
+      return failureChecks[view].formatReason(RecordWork.FAILURE);
     }
     return hasFailure ? failureChecks[view].findFailure() : null;
   }

@@ -22,6 +22,9 @@ public final class RecordLimits {
   /** The limit on the bytes that one expression reads for one record, in all rows of an UNNEST. */
   public static final int MAX_EXPRESSION_WORK_BYTES = 64 << 20;
 
+  /** The limit on the bytes that all expressions of one view read for one record. */
+  public static final int MAX_VIEW_WORK_BYTES = 256 << 20;
+
   /** The limit on one record's deltas for one view. They share a frame, which must fit a packet. */
   public static final int MAX_DELTA_BYTES = 1 << 20;
 

@@ -2,6 +2,7 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
 import dev.braid.core.plan.Operation;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of text. A result is a range of the first argument, or of a reused buffer. */
@@ -9,17 +10,31 @@ final class TextOperator implements Operator {
   private static final String OVERSIZED =
       "computed text exceeds the limit of " + RecordLimits.MAX_COMPUTED_TEXT_BYTES + " bytes";
 
+  private static final long BUFFER_WORK_FACTOR = 8;
+
   private final Operation operation;
+  private final Node node;
   private final Value[] arguments;
   private final Value text;
   private final Value result;
   private final ByteWriter buffer = new ByteWriter(0);
 
-  TextOperator(Operation operation, Value[] arguments, Value result) {
+  private final LongPredicate workCounter;
+  private final RecordWork work;
+
+  /** The longest result in the record with {@link #recordNumber}. */
+  private int maxResultBytes;
+
+  private long recordNumber;
+
+  TextOperator(Operation operation, Value[] arguments, Node node, RecordWork work) {
+    this.node = node;
+    this.work = work;
+    this.workCounter = byteCount -> work.tryAddBytes(node.getViews(), byteCount);
     this.operation = operation;
     this.arguments = arguments;
     this.text = arguments[0];
-    this.result = result;
+    this.result = node.value;
   }
 
   @Override
@@ -27,11 +42,11 @@ final class TextOperator implements Operator {
     switch (operation) {
       case LENGTH -> result.setNumber(countCodePointsBefore(text.getEnd()));
       case STRPOS -> {
-        int position = Utf8Text.findText(text, text.offset, arguments[1]);
+        int position = Utf8Text.findText(text, text.offset, arguments[1], workCounter);
         result.setNumber(position < 0 ? 0 : 1 + countCodePointsBefore(position));
       }
       case STARTS_WITH -> result.setBoolean(Utf8Text.matchesAt(text, text.offset, arguments[1]));
-      case LIKE -> result.setBoolean(Utf8Text.matchesPattern(text, arguments[1]));
+      case LIKE -> result.setBoolean(Utf8Text.matchesPattern(text, arguments[1], workCounter));
       case LTRIM, RTRIM -> trimSpaces(operation == Operation.LTRIM);
       case LEFT -> {
         long count = getCount(1);
@@ -51,6 +66,7 @@ final class TextOperator implements Operator {
         buffer.clear();
         boolean isWithinLimit = buildText();
         result.setText(buffer.getArray(), 0, buffer.size());
+        countBufferGrowth();
         return isWithinLimit ? null : OVERSIZED;
       }
     }
@@ -59,6 +75,16 @@ final class TextOperator implements Operator {
 
   void releaseBuffer() {
     buffer.releaseArray();
+  }
+
+  /** All results of a record are in memory together, so they count for more than their time. */
+  private void countBufferGrowth() {
+    int previousBytes = recordNumber == work.getRecordNumber() ? maxResultBytes : 0;
+    if (buffer.size() > previousBytes) {
+      work.tryAddBytes(node.getViews(), BUFFER_WORK_FACTOR * (buffer.size() - previousBytes));
+      maxResultBytes = buffer.size();
+      recordNumber = work.getRecordNumber();
+    }
   }
 
   /** Fills the buffer, and returns false if the result exceeds the limit. */
@@ -147,7 +173,7 @@ final class TextOperator implements Operator {
 
   /** An empty delimiter occurs nowhere. */
   private int findDelimiter(int start, Value delimiter) {
-    return delimiter.length == 0 ? -1 : Utf8Text.findText(text, start, delimiter);
+    return delimiter.length == 0 ? -1 : Utf8Text.findText(text, start, delimiter, workCounter);
   }
 
   /** Returns an integer argument, clamped so that the sum of two cannot overflow. */

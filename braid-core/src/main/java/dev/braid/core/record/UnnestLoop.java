@@ -50,6 +50,7 @@ final class UnnestLoop {
       view.startSecondPass();
     }
     if (needsRows()) {
+      levels[0].program.getRecordWork().resetViewCounts();
       expandLevels(hasFailure);
     }
   }
@@ -82,6 +83,9 @@ final class UnnestLoop {
       level.subscript.isNull = length == 0;
       boolean hasRowFailure = level.program.evaluateExpressions() || hasFailure;
       if (index + 1 < levels.length) {
+        for (UnnestedView view : views) {
+          view.checkWork();
+        }
         expandLevel(index + 1, hasRowFailure);
       } else {
         for (UnnestedView view : views) {

@@ -12,6 +12,8 @@ final class UnnestedView {
   private final ViewEvaluator evaluator;
   private final FailureCheck failureCheck;
   private final DeltaBuffer buffer;
+  private final RecordWork work;
+  private final long viewBit;
 
   /** The conjuncts of WHERE that depend on no element. A record that fails one needs no array. */
   private final Node[] recordConditions;
@@ -28,6 +30,9 @@ final class UnnestedView {
     delta = new DeltaEvaluator(view, program);
     evaluator = new ViewEvaluator(viewIndex, view, program, delta);
     failureCheck = new FailureCheck(view, program);
+    program.addViewWork(viewIndex, view);
+    work = program.getRecordWork();
+    viewBit = 1L << viewIndex;
     buffer = new DeltaBuffer(view, maxBufferBytes);
     recordConditions =
         Expression.streamConjuncts(view.filter())
@@ -43,6 +48,8 @@ final class UnnestedView {
     rejection = null;
     secondPassDeltas = null;
     needsRows = true;
+    // The conditions have no defined value if the record's own program has exceeded the limit.
+    checkWork();
     for (Node condition : recordConditions) {
       needsRows &= condition.value.isTrue() || condition.findFailure() != null;
     }
@@ -61,6 +68,7 @@ final class UnnestedView {
 
   /** Adds the row whose values the programs hold. {@code hasFailure} is true if any has failed. */
   void addRow(boolean hasFailure) {
+    checkWork();
     if (!needsRows) {
       return;
     }
@@ -83,6 +91,13 @@ final class UnnestedView {
       rejectRecord(
           "the keys and values of the record's rows from UNNEST exceed the limit of %s bytes"
               .formatted(RecordLimits.MAX_DELTA_BYTES));
+    }
+  }
+
+  /** Rejects the record if this view has exceeded its limit on work. */
+  void checkWork() {
+    if ((work.getExceededViews() & viewBit) != 0) {
+      rejectRecord(RecordWork.FAILURE);
     }
   }
 

@@ -2,9 +2,13 @@ package dev.braid.core.record;
 
 import dev.braid.base.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /** Algorithms on the valid UTF-8 of {@link Value}s. A position is an index in the value's array. */
 final class Utf8Text {
+  /** A search counts the partial matches of at least this length, which make it quadratic. */
+  private static final int MIN_COUNTED_MATCH_BYTES = 16;
+
   private Utf8Text() {}
 
   static int countCodePoints(byte[] text, int start, int end) {
@@ -30,18 +34,29 @@ final class Utf8Text {
         && Arrays.equals(text.bytes, position, end, part.bytes, part.offset, part.getEnd());
   }
 
-  /** Returns the first position of {@code part} from {@code start} on, or -1. */
-  static int findText(Value text, int start, Value part) {
+  /**
+   * Returns the first position of {@code part} from {@code start} on, or -1.
+   *
+   * @param workCounter gets the length of each long partial match. If it returns false, the search
+   *     ends, and its result is undefined.
+   */
+  static int findText(Value text, int start, Value part, LongPredicate workCounter) {
     for (int position = start; position + part.length <= text.getEnd(); position++) {
-      if (matchesAt(text, position, part)) {
+      int matchedBytes =
+          Arrays.mismatch(
+              text.bytes, position, position + part.length, part.bytes, part.offset, part.getEnd());
+      if (matchedBytes < 0) {
         return position;
+      }
+      if (matchedBytes >= MIN_COUNTED_MATCH_BYTES && !workCounter.test(matchedBytes)) {
+        break;
       }
     }
     return -1;
   }
 
-  /** Matches a LIKE pattern, in at most the product of the two lengths. */
-  static boolean matchesPattern(Value text, Value pattern) {
+  /** Matches a LIKE pattern. {@code workCounter} is that of {@link #findText}. */
+  static boolean matchesPattern(Value text, Value pattern, LongPredicate workCounter) {
     int position = text.offset;
     int patternPosition = pattern.offset;
     // A mismatch needs to revise only the most recent %.
@@ -60,6 +75,10 @@ final class Utf8Text {
         patternPosition = literalPosition + 1;
         position++;
       } else if (retryPosition >= 0) {
+        int matchedBytes = position - retryPosition;
+        if (matchedBytes >= MIN_COUNTED_MATCH_BYTES && !workCounter.test(matchedBytes)) {
+          return false;
+        }
         retryPosition = skipCodePoints(text, retryPosition, 1);
         position = retryPosition;
         patternPosition = retryPatternPosition;

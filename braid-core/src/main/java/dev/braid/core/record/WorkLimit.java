@@ -6,6 +6,7 @@ import dev.braid.core.plan.Expression;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,21 @@ final class WorkLimit {
     Arrays.fill(usedBytes.elements(), 0);
   }
 
-  /** Returns a step that runs {@code onExceeded} in place of {@code step} beyond the limit. */
-  Runnable limitStep(Runnable step, LongSupplier workBytes, Runnable onExceeded) {
+  /** Returns a predicate that counts the bytes of one step, and is false beyond the limit. */
+  LongPredicate createCounter() {
     int index = usedBytes.size();
     usedBytes.add(0);
-    return () -> {
-      long totalBytes = usedBytes.elements()[index] += workBytes.getAsLong();
-      (totalBytes > RecordLimits.MAX_EXPRESSION_WORK_BYTES ? onExceeded : step).run();
-    };
+    return byteCount ->
+        (usedBytes.elements()[index] += byteCount) <= RecordLimits.MAX_EXPRESSION_WORK_BYTES;
+  }
+
+  /** Returns whether literals bound the work of one evaluation, whatever the record contains. */
+  static boolean isBoundedByLiterals(Expression expression) {
+    if (expression instanceof Expression.In in) {
+      return in.indexCandidates().getComputedCandidates().isEmpty();
+    }
+    return expression instanceof Expression.Comparison
+        && expression.listOperands().stream().anyMatch(Expression.TextLiteral.class::isInstance);
   }
 
   /**

@@ -39,7 +39,7 @@ public record HotKeyThreshold(HotKeyPolicy policy, int aggregateCount) {
   private int computePercent(InputRules rules) {
     return switch (rules) {
       case V1 -> policy.thresholdPercent();
-      case V2, V3, V3_1, V4, V5 ->
+      case V2, V3, V3_1, V4, V5, V6 ->
           Math.max(
               policy.thresholdPercent(),
               Math.min(SUFFICIENT_SHARE_PERCENT, 100 * OWNER_LOAD_FACTOR / aggregateCount));

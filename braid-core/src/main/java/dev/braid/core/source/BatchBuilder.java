@@ -93,6 +93,7 @@ final class BatchBuilder implements DeltaConsumer {
   private int onlyView = BackfillTurns.ALL_VIEWS;
   private int[] omittedReceivers = {};
   private int requiredView = NO_VIEW;
+  private Runnable onProgress = () -> {};
 
   /**
    * A bit for each view that has had a delta beyond {@link #maxOverrunBytes}. The open batch serves
@@ -180,6 +181,12 @@ final class BatchBuilder implements DeltaConsumer {
   /** Makes each batch serve the receivers of {@code view}, however many deltas a record has. */
   void requireView(int view) {
     requiredView = view;
+  }
+
+  /** See {@link RecordEvaluator#setProgressListener}. */
+  void setProgressListener(Runnable listener) {
+    onProgress = listener;
+    earlierGroups.setProgressListener(listener);
   }
 
   /** Applies to the records that are added from now on. See {@link UncombinedRange}. */
@@ -276,6 +283,7 @@ final class BatchBuilder implements DeltaConsumer {
     limitSamples(block, blockRules);
     int endIndex = records.findIndex(stopOffset);
     evaluator.setSchemas(records.schemas());
+    evaluator.setProgressListener(onProgress);
     int stopIndex = evaluateRecords(records, records.findIndex(position), endIndex, isOverdue);
     evaluator.releaseRecords();
     combineColumnarGroup();
@@ -318,7 +326,7 @@ final class BatchBuilder implements DeltaConsumer {
       for (; index < toIndex && sizeBytes < maxBatchBytes; index++) {
         boolean checksDeadline =
             (index - fromIndex + 1) % RECORDS_PER_DEADLINE_CHECK == 0
-                || (evaluator.hasUnnest() && index > fromIndex);
+                || ((evaluator.hasUnnest() || evaluator.isLastRecordCostly()) && index > fromIndex);
         if (checksDeadline && isOverdue.getAsBoolean()) {
           break;
         }

@@ -41,7 +41,7 @@ final class EarlierGroups {
 
   private record EvaluatorKey(InputRules rules, int reachedSwitchCount) {}
 
-  private static final class Group {
+  private final class Group {
     private final JobTopology topology;
     private final long startOffset;
     private final PartitionRules rules;
@@ -81,6 +81,7 @@ final class EarlierGroups {
                     new RecordEvaluator(
                         rules.aggregates().selectPlan(topology.plan(), planOffset), recordRules));
         evaluator.setSchemas(records.schemas());
+        evaluator.setProgressListener(onProgress);
         String reason =
             evaluator.evaluateRecord(
                 records.valueArrays()[index],
@@ -99,6 +100,11 @@ final class EarlierGroups {
 
   private final List<Group> groups = new ArrayList<>(0);
   private @Nullable JobTopology job;
+  private Runnable onProgress = () -> {};
+
+  void setProgressListener(Runnable listener) {
+    onProgress = listener;
+  }
 
   /**
    * Selects the active groups before that of {@code source}. {@code wholeJob} has all groups.

@@ -197,6 +197,7 @@ final class LiveReader {
       builder =
           new BatchBuilder(
               context.getTopology(), context.getId().index(), observer, sender.getEndOffset());
+      builder.setProgressListener(context.getServices().clock()::reportProgress);
       builder.setRules(rules);
       builder.setLimits(limits);
     }

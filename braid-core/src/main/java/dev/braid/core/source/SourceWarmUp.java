@@ -69,6 +69,7 @@ public final class SourceWarmUp {
       return false;
     }
     long startNanos = clock.getNanos();
+    builder.setProgressListener(clock::reportProgress);
     long stopOffset = Math.min(endOffset, records.toOffset());
     do {
       builder.addRecords(

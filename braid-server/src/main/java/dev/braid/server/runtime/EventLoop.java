@@ -216,6 +216,14 @@ public final class EventLoop implements Executor, AutoCloseable {
     return sinceNanos == Clock.NEVER ? 0 : clock.getNanos() - sinceNanos;
   }
 
+  /** Counts an iteration of the loop that the calling thread runs, if it runs one. */
+  static void countProgress() {
+    EventLoop loop = CURRENT_LOOP.get();
+    if (loop != null) {
+      loop.iterationCount.incrementAndGet();
+    }
+  }
+
   long getIterationCount() {
     return iterationCount.get();
   }

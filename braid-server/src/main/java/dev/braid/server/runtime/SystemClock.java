@@ -19,4 +19,9 @@ public final class SystemClock implements Clock {
   public long getWallMillis() {
     return System.currentTimeMillis();
   }
+
+  @Override
+  public void reportProgress() {
+    EventLoop.countProgress();
+  }
 }

@@ -28,6 +28,27 @@ class WatchdogTest {
     }
   }
 
+  @Test
+  void longStepThatReportsProgressIsNotReported() throws Exception {
+    CompletableFuture<Throwable> report = new CompletableFuture<>();
+    try (EventLoop loop = EventLoop.start("busy", SystemClock.INSTANCE);
+        Watchdog watchdog =
+            new Watchdog("watchdog", Duration.ofMillis(10), 200, report::complete)) {
+      loop.execute(
+          () -> {
+            for (int index = 0; index < 4000; index++) {
+              LockSupport.parkNanos(1_000_000);
+              SystemClock.INSTANCE.reportProgress();
+            }
+          });
+      watchdog.watchLoop(loop);
+
+      loop.submitQuery(() -> true).get(2, TimeUnit.MINUTES);
+
+      assertThat(report).isNotDone();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 1", "1, 0.25", "25, 0.5", "50, 1", "100, 1"})
   void checkOfAStarvedThreadCountsLess(long cpuNanos, double expectedWeight) {
