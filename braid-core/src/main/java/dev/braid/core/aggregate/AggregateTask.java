@@ -75,6 +75,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
   private final Checkpointer checkpointer;
   private final PageServer pages;
   private final CandidateServer candidates;
+  private final PendingMerges merges;
 
   private final CompleteThroughTimes completeThrough;
 
@@ -125,6 +126,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
         new SnapshotBarrier(context.getTopology().parallelism().fanOut(), context.isFirstEpoch());
     this.ownedRows = new OwnedRows(store.getLazyTable(), slots, snapshots, layout, expiry);
     this.candidates = new CandidateServer(context, ownedRows);
+    this.merges = new PendingMerges(context, store);
     this.deltas = new DeltaReceiver(context, store, metadata.cursors(), this::applyEntries);
     slots.restoreFrom(metadata.slots(), ownKeys);
     deltas.recordSlotPositions(metadata.slotPositions());
@@ -224,6 +226,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
     candidates.handlePlacement();
     if (slots.applyResets(context.getTopology().repairs())) {
       candidates.discardCandidates();
+      merges.discardMerges();
     }
     partialInput.handlePlacement();
     closeDroppedOutputs();
@@ -269,6 +272,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
                   isPublishingAllKeys() && permitsReadsOfAllKeys(),
                   completeThrough.getTaskMillis()));
     }
+    deadline = Math.min(deadline, merges.step(nowNanos, ownedRows));
     if (pages.hasQueries()
         && isPublishingAllKeys()
         && permitsReadsOfAllKeys()
@@ -544,6 +548,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   private void queueRow(int row, byte[] key, int offset, int length) {
     candidates.handleChange(key, offset, length);
+    merges.handleChange(key, offset, length);
     for (SinkOutput output : outputs) {
       output.addChangedRow(row, key, offset, length);
     }
@@ -576,7 +581,7 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
       completeThroughMillis = Math.min(completeThroughMillis, completeThrough.getKeyMillis(key));
     }
     return releaseResult(
-        ownedRows.mergeWindows(keys, completeThroughMillis, budget), completeThroughMillis);
+        ownedRows.mergeWindows(keys, completeThroughMillis, budget, merges), completeThroughMillis);
   }
 
   /** Returns {@code result} if this task may answer reads. */

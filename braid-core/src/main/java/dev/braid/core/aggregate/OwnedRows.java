@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The values of an owner's keys: its own aggregate of each key, merged with the key's slots. */
-final class OwnedRows implements CandidateServer.Rows {
+final class OwnedRows implements CandidateServer.Rows, PiecewiseMerge.Windows {
   /** Learns of each row that a delta has changed. The key is valid during the call only. */
   interface ChangeListener {
     void handleChange(int row, byte[] key, int offset, int length);
@@ -168,9 +168,13 @@ final class OwnedRows implements CandidateServer.Rows {
 
   /**
    * Returns the merge of the windows with {@code keys}, oldest first, with accumulators as its
-   * blobs. It reads all of them, so that all start to load.
+   * blobs. A range with rows that have to load continues among {@code pendingMerges}.
    */
-  ReadResult mergeWindows(List<byte[]> keys, long completeThroughMillis, ReadBudget budget) {
+  ReadResult mergeWindows(
+      List<byte[]> keys,
+      long completeThroughMillis,
+      ReadBudget budget,
+      PendingMerges pendingMerges) {
     // Windows are withheld, sealed and expired in the order of their time.
     byte[] oldestKey = keys.get(0);
     ReadResult refusal = expiry == null ? null : expiry.findRefusal(oldestKey);
@@ -182,23 +186,49 @@ final class OwnedRows implements CandidateServer.Rows {
         expiry == null
             ? completeThroughMillis
             : expiry.limitCompleteThrough(oldestKey, completeThroughMillis));
+    PiecewiseMerge piecewise = pendingMerges.findMerge(keys);
+    long earlierBytes = 0;
+    if (piecewise != null) {
+      budget.addMergedBytes(piecewise.mergeLoadedRows(this));
+      piecewise.addResultTo(merger, this);
+      earlierBytes = Math.min(piecewise.sumProcessedBytes(), merger.getProcessedBytes());
+    } else if (!tryMergeAllWindows(keys, merger) && keys.size() > 1) {
+      pendingMerges.maybeStartMerge(keys, viewLayout);
+    }
+    budget.addMergedBytes(
+        merger.getProcessedBytes()
+            - earlierBytes
+            + (long) keys.size() * (WINDOW_LOOKUP_BYTES + oldestKey.length));
+    return snapshots.hasWithheldKeys()
+            && keys.stream().anyMatch(key -> snapshots.isWithheld(key, key.length))
+        ? ReadResult.UNAVAILABLE
+        : merger.buildResult();
+  }
+
+  /** Reads all windows, so that all start to load. Returns false if one has not loaded yet. */
+  private boolean tryMergeAllWindows(List<byte[]> keys, WindowMerger merger) {
+    boolean isComplete = true;
     for (int index = 0; index < keys.size(); index++) {
       if (index % hashes.length == 0) {
         prefetchKeys(keys, index);
       }
-      byte[] key = keys.get(index);
-      if (table.readKey(key, 0, key.length, rowBuffer, blobBuffer)
-          && !snapshots.isWithheld(key, key.length)) {
-        System.arraycopy(blobBuffer, 0, resultBlobs, 0, resultBlobs.length);
-        slots.mergeSlots(key, key.length, blobBuffer, rowBuffer, resultBlobs);
-        merger.addRow(rowBuffer, resultBlobs);
-      } else {
+      if (!tryMergeWindow(keys.get(index), merger)) {
         merger.addResult(ReadResult.UNAVAILABLE);
+        isComplete = false;
       }
     }
-    budget.addMergedBytes(
-        merger.getProcessedBytes() + (long) keys.size() * (WINDOW_LOOKUP_BYTES + oldestKey.length));
-    return merger.buildResult();
+    return isComplete;
+  }
+
+  @Override
+  public boolean tryMergeWindow(byte[] key, WindowMerger merger) {
+    if (!table.readKey(key, 0, key.length, rowBuffer, blobBuffer)) {
+      return false;
+    }
+    System.arraycopy(blobBuffer, 0, resultBlobs, 0, resultBlobs.length);
+    slots.mergeSlots(key, key.length, blobBuffer, rowBuffer, resultBlobs);
+    merger.addRow(rowBuffer, resultBlobs);
+    return true;
   }
 
   private void prefetchKeys(List<byte[]> keys, int startIndex) {

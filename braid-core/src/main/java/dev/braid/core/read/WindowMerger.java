@@ -14,6 +14,10 @@ public final class WindowMerger {
   /** Bounds the time of one merge, which its owner's event loop does not interrupt. */
   private static final long MAX_PROCESSED_BYTES = 128 << 20;
 
+  private static final String OVERSIZED =
+      "the merge would process more than %d bytes of accumulators; choose a lower last"
+          .formatted(MAX_PROCESSED_BYTES);
+
   private final RowLayout layout;
   private final long[] words;
   private final byte[][] blobs;
@@ -52,10 +56,8 @@ public final class WindowMerger {
         processedBytes += blobs[index].length + rowBlobs[index].length;
       }
     }
-    if (processedBytes > MAX_PROCESSED_BYTES) {
-      failure =
-          "the merge would process more than %d bytes of accumulators; choose a lower last"
-              .formatted(MAX_PROCESSED_BYTES);
+    if (exceedsLimit(processedBytes)) {
+      failure = OVERSIZED;
       return;
     }
     layout.merge(words, 0, rowWords, 0);
@@ -69,6 +71,29 @@ public final class WindowMerger {
         hasUnavailableWindow = true;
       }
     }
+  }
+
+  /** Adds the windows that {@code other} has merged with {@link #addRow}. */
+  public void addMerge(WindowMerger other) {
+    processedBytes += other.processedBytes;
+    hasUnavailableWindow |= other.hasUnavailableWindow;
+    if (failure == null) {
+      failure = exceedsLimit(processedBytes) ? OVERSIZED : other.failure;
+    }
+    addRow(other.words, other.blobs);
+  }
+
+  /** Returns whether a merge fails once it has processed {@code byteCount} bytes. */
+  public static boolean exceedsLimit(long byteCount) {
+    return byteCount > MAX_PROCESSED_BYTES;
+  }
+
+  public long getMemoryBytes() {
+    long byteCount = (long) Long.BYTES * words.length;
+    for (byte[] blob : blobs) {
+      byteCount += blob == null ? 0 : blob.length;
+    }
+    return byteCount;
   }
 
   /** Returns the size of the inputs of all merges so far. */

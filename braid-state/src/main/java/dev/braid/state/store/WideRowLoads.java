@@ -18,6 +18,8 @@ final class WideRowLoads {
   /** This fills a reply to a reader. */
   private static final int MIN_LIMIT_BYTES = 512 << 10;
 
+  private static final int OVER_BUDGET_LIMIT_BYTES = 64 << 10;
+
   private final StoreContext context;
   private final MemoryTable table;
   private final Int2IntMap bytesByRow = new Int2IntOpenHashMap(0);
@@ -40,7 +42,11 @@ final class WideRowLoads {
     if (rowBytes < MIN_ROW_BYTES) {
       return true;
     }
-    long limitBytes = Math.max(MIN_LIMIT_BYTES, context.memory.getShareBytes() / shareDivisor);
+    // A loaded row may have to wait for a checkpoint before it can be evicted.
+    long limitBytes =
+        context.memory.isOverBudget()
+            ? OVER_BUDGET_LIMIT_BYTES
+            : Math.max(MIN_LIMIT_BYTES, context.memory.getShareBytes() / shareDivisor);
     if (totalBytes + rowBytes > limitBytes && context.getNanos() >= nextRemovalNanos) {
       removeFinishedLoads();
       nextRemovalNanos = context.getNanos() + REMOVAL_INTERVAL_NANOS;

@@ -7,10 +7,14 @@ import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskHost;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
+import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
 import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.OutputColumn;
 import dev.braid.core.plan.ViewPlan;
+import dev.braid.core.read.ReadRequest;
 import dev.braid.core.read.ReadResult;
+import dev.braid.core.read.WindowSubsets;
 import dev.braid.core.record.KeyCodec;
 import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.kafka.InputLog;
@@ -119,9 +123,34 @@ final class SalesJob {
   }
 
   TaskId findOwner(String... columns) {
-    JobTopology topology = simulation.getTopology();
-    byte[] key = new KeyCodec(topology.plan().views().get(0)).encodeKey(List.of(columns));
-    return new KeyRouter(topology).getOwner(0, key);
+    return new KeyRouter(simulation.getTopology()).getOwner(0, encodeKey(columns));
+  }
+
+  byte[] encodeKey(String... columns) {
+    return new KeyCodec(simulation.getTopology().plan().views().get(0)).encodeKey(List.of(columns));
+  }
+
+  /** Returns a read of the merge of the seller's windows, with a timeout of 2 s. */
+  ReadRequest createMergeRequest(String seller, long oldestStartMillis, int windowCount) {
+    byte[] subset =
+        WindowSubsets.encodeSubset(encodeKey(seller, "" + oldestStartMillis), windowCount);
+    return new ReadRequest(
+        simulation.getTopology().id(), 0, List.of(subset), true, 0, 2 * SECOND, () -> false);
+  }
+
+  /** Returns whether all owners have applied the input up to {@code timeMillis}. */
+  boolean isCompleteThrough(long timeMillis) {
+    return simulation.getTopology().listTasks().stream()
+        .filter(task -> task.kind() == TaskKind.AGGREGATE)
+        .allMatch(
+            owner ->
+                simulation.getMonitor().getMetric(owner, TaskMetric.COMPLETE_THROUGH_MILLIS)
+                    > timeMillis);
+  }
+
+  void waitUntilComplete() {
+    long timeMillis = getWallMillis();
+    simulation.runUntil("all sales are applied", () -> isCompleteThrough(timeMillis));
   }
 
   /** Starts a read on a random loop. The result is null if that loop does not answer in 3 s. */
