@@ -532,6 +532,9 @@ public final class AggregateTask implements Task, Checkpointer.Subject, WindowEx
 
   private int applyEntries(
       int partition, ByteReader entries, @Nullable IntToLongFunction changeTimes) {
+    if (entries.hasRemaining()) {
+      candidates.handleInput(deltas.getPartitionCompleteThroughMillis(partition));
+    }
     OwnedRows.ChangeListener listener =
         changeTimes == null
             ? this::queueRow

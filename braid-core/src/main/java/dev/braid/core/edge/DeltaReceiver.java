@@ -479,6 +479,11 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
     return cursors.isAheadOfRetained() ? Urgency.BY_AGE : Urgency.NONE;
   }
 
+  /** Returns zero while it is unknown. */
+  public long getPartitionCompleteThroughMillis(int partition) {
+    return completeThroughMillis[partition];
+  }
+
   public StoredCursors captureCursors() {
     replayVolume.recordCapture();
     return cursors.captureState(computeLastKnownMillis());

@@ -140,6 +140,17 @@ public final class CandidateServer {
     }
   }
 
+  /**
+   * Declares that the owner has applied deltas of a partition with that {@code complete_through}.
+   */
+  public void handleInput(long completeThroughMillis) {
+    long ageMillis = context.getServices().clock().getWallMillis() - completeThroughMillis;
+    context
+        .getServices()
+        .scanPacer()
+        .recordInput(context.getTopology().id(), ageMillis, context.getNanos());
+  }
+
   /** Forgets all candidates, because rows have changed without {@link #handleChange}. */
   public void discardCandidates() {
     indexes.replaceAll((ranking, index) -> createIndex(ranking));
@@ -256,7 +267,7 @@ public final class CandidateServer {
     if (fullScan == null) {
       return Clock.NEVER;
     }
-    long deadline = fullScan.scan().step(nowNanos, this::offerRow);
+    long deadline = stepScan(fullScan.scan(), nowNanos);
     if (fullScan.scan().isFinished()) {
       indexes.values().forEach(RankingIndex::finishScan);
       rankedThroughMillis = Math.max(rankedThroughMillis, fullScan.completeThroughMillis());
@@ -281,13 +292,26 @@ public final class CandidateServer {
       overflowScan = startScan(keys.takeOverflow(), overflowNanos, claimedMillis);
       overflowNanos = Clock.NEVER;
     }
-    long deadline = overflowScan.scan().step(nowNanos, this::offerRow);
+    long deadline = stepScan(overflowScan.scan(), nowNanos);
     if (overflowScan.scan().isFinished()) {
       rankedThroughMillis = Math.max(rankedThroughMillis, overflowScan.completeThroughMillis());
       overflowScan = null;
       return nowNanos;
     }
     return deadline;
+  }
+
+  /** Scans yield to the input, whose delay concerns every key. An overflow shows a high load. */
+  private long stepScan(RowScan scan, long nowNanos) {
+    long lateUntilNanos =
+        context.getServices().scanPacer().getLateUntilNanos(context.getTopology().id());
+    boolean isInputLate = nowNanos < lateUntilNanos;
+    boolean isUnread = nowNanos >= queriedUntilNanos;
+    if (isInputLate && isUnread) {
+      return lateUntilNanos;
+    }
+    boolean hasOverflow = overflowScan != null || overflowNanos != Clock.NEVER;
+    return scan.step(nowNanos, isInputLate, isUnread && hasOverflow, this::offerRow);
   }
 
   private RunningScan startScan(

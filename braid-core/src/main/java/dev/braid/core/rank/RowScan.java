@@ -27,6 +27,7 @@ final class RowScan {
   private @Nullable PageRead nextPage;
 
   private long nextPageNanos = Long.MIN_VALUE;
+  private long nextBackgroundPageNanos = Long.MIN_VALUE;
 
   /** {@code hashes} selects the rows, or is null for all of them. */
   RowScan(LoopServices services, CandidateServer.Rows rows, @Nullable HashBitmap hashes) {
@@ -37,7 +38,14 @@ final class RowScan {
   }
 
   /** Passes on at most one page, and returns the time of the next call. */
-  long step(long nowNanos, BiConsumer<byte[], ReadResult> rowConsumer) {
+  long step(
+      long nowNanos,
+      boolean isInputLate,
+      boolean isBackground,
+      BiConsumer<byte[], ReadResult> rowConsumer) {
+    if (isBackground && nowNanos < nextBackgroundPageNanos) {
+      return nextBackgroundPageNanos;
+    }
     if (nextPage != null && nowNanos >= nextPageNanos) {
       long startNanos = services.clock().getNanos();
       RowPage page = nextPage.pollPage();
@@ -46,12 +54,15 @@ final class RowScan {
         startPage(page.endHash());
       }
       long endNanos = services.clock().getNanos();
-      long turnNanos = services.scanPacer().recordWork(startNanos, endNanos);
+      long turnNanos = services.scanPacer().recordWork(startNanos, endNanos, isInputLate);
       nextPageNanos = endNanos + PAUSE_FACTOR * (endNanos - startNanos);
       if (page == null) {
         return Math.max(nextPageNanos, nowNanos + CandidateServer.LOAD_POLL_INTERVAL_NANOS);
       }
       nextPageNanos = Math.max(nextPageNanos, turnNanos);
+      if (isBackground) {
+        nextBackgroundPageNanos = services.scanPacer().recordBackgroundWork(startNanos, endNanos);
+      }
     }
     return nextPage == null ? Clock.NEVER : nextPageNanos;
   }

@@ -57,6 +57,7 @@ final class RankingFixture implements Clock, JobPlacement {
 
   final List<Owner> owners;
   long pageLatencyNanos;
+  long pageWorkNanos;
   long loadLatencyNanos;
   long queryCount;
   long maxStepBytes;
@@ -112,6 +113,11 @@ final class RankingFixture implements Clock, JobPlacement {
     Owner owner = findOwner(key);
     owner.rowsByHash.put(hashKey(key), new RowPage.Row(key, words, Blobs.NONE));
     owner.candidates.handleChange(key, 0, key.length);
+  }
+
+  /** Lets the first owner apply a frame whose events are {@code ageMillis} old. */
+  void applyInput(long ageMillis) {
+    owners.get(0).candidates.handleInput(getWallMillis() - ageMillis);
   }
 
   /** {@code windowStartMillis} is null for the window that starts in the current second. */
@@ -232,6 +238,7 @@ final class RankingFixture implements Clock, JobPlacement {
   final class Owner implements CandidateServer.Rows {
     boolean isDown;
     int fullScanCount;
+    int pageCount;
 
     private final NavigableMap<Long, RowPage.Row> rowsByHash = new TreeMap<>();
     private final CandidateServer candidates;
@@ -254,10 +261,12 @@ final class RankingFixture implements Clock, JobPlacement {
     @Override
     public PageRead readFilteredPage(long fromHash, int maxRowCount, IntPredicate upperHashFilter) {
       long readyNanos = nanos + pageLatencyNanos;
+      pageCount++;
       return () -> {
         if (nanos < readyNanos) {
           return null;
         }
+        nanos += pageWorkNanos;
         List<RowPage.Row> rows = new ArrayList<>();
         int readCount = 0;
         for (var entry : rowsByHash.tailMap(fromHash).entrySet()) {

@@ -15,6 +15,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rankings with more changes, windows, readers or key bytes than their budgets hold. */
 class RankingLimitsTest {
@@ -44,6 +46,44 @@ class RankingLimitsTest {
     assertThat(fixture.maxStateBytes).isLessThan(AREA_BYTES / 2);
     assertThat(listVersions(waitUntilCurrent(0, TopRequest.NO_WINDOW, 3)))
         .containsExactly(10_000L, 9_999L, 9_998L);
+  }
+
+  /** A page takes 100 ms, so 10 s have time for 100 pages. */
+  @ParameterizedTest
+  @CsvSource({"500, false, 40, 60", "5000, false, 0, 0", "500, true, 40, 60", "5000, true, 8, 20"})
+  void scansYieldToLateInput(long inputAgeMillis, boolean isRead, int minPages, int maxPages) {
+    fixture = new RankingFixture(SELLERS + defineRankings(1, 1), 4, AREA_BYTES);
+    fixture.pageWorkNanos = 100 * MILLISECOND;
+    IntStream.rangeClosed(1, 50_000).forEach(seller -> fixture.setVersion(seller, "s" + seller));
+    if (isRead) {
+      fixture.startRead(0, TopRequest.NO_WINDOW, 1, result -> {});
+    }
+
+    while (fixture.getNanos() < 10 * SECOND) {
+      fixture.applyInput(inputAgeMillis);
+      fixture.runFor(10 * MILLISECOND);
+    }
+
+    // Each owner has also started the read of its next page.
+    assertThat(fixture.owners.stream().mapToInt(owner -> owner.pageCount - 1).sum())
+        .isBetween(minPages, maxPages);
+    fixture.pageWorkNanos = 0;
+    assertThat(listVersions(waitUntilCurrent(0, TopRequest.NO_WINDOW, 1))).containsExactly(50_000L);
+  }
+
+  @Test
+  void passAfterAnOverflowIsSlowUntilTheRankingIsRead() {
+    fixture = new RankingFixture(SELLERS + defineRankings(1, 1), 1, 1 << 20);
+    fixture.runFor(SECOND);
+    IntStream.rangeClosed(1, 50_000).forEach(seller -> fixture.setVersion(seller, "s" + seller));
+    fixture.pageWorkNanos = 10 * MILLISECOND;
+    int previousPageCount = fixture.owners.get(0).pageCount;
+
+    fixture.runFor(40 * SECOND);
+
+    // The last 10 s have time for 1,000 pages.
+    assertThat(fixture.owners.get(0).pageCount - previousPageCount).isBetween(25, 35);
+    assertThat(listVersions(waitUntilCurrent(0, TopRequest.NO_WINDOW, 1))).containsExactly(50_000L);
   }
 
   @Test
