@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskHost;
-import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.core.job.TaskMetric;
@@ -153,10 +152,14 @@ final class SalesJob {
     simulation.runUntil("all sales are applied", () -> isCompleteThrough(timeMillis));
   }
 
+  void startRead(Consumer<TaskHost> read) {
+    simulation.getClient().drawLoop().callHost(read);
+  }
+
   /** Starts a read on a random loop. The result is null if that loop does not answer in 3 s. */
   <T> T runRead(BiConsumer<TaskHost, Consumer<T>> read) {
     List<T> results = new ArrayList<>();
-    simulation.getClient().drawLoop().callHost(host -> read.accept(host, results::add));
+    startRead(host -> read.accept(host, results::add));
     simulation.getContext().scheduler().runUntil(() -> !results.isEmpty(), 3 * SECOND);
     return results.isEmpty() ? null : results.get(0);
   }
