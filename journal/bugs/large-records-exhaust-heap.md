@@ -1,6 +1,6 @@
-# Fetch responses above their request's limit are allocated without a bound
+# Fetch responses above their request's limit were allocated without a bound
 
-This bug is open. Topics with Kafka's default `max.message.bytes` are not affected.
+Topics with Kafka's default `max.message.bytes` were not affected.
 
 **Found by.** An independent tester (a model).
 
@@ -9,7 +9,14 @@ This bug is open. Topics with Kafka's default `max.message.bytes` are not affect
 **Cause.** A fetch reserves at most 1 MB for a partition, but Kafka returns a whole batch. The reservation is corrected only after the
 response has arrived, and each broker has up to 8 connections for fetches.
 
-**Test.** `reproductions/connectors/large-records-exhaust-heap` is expected to fail.
+**Fix.** `ResponseAdmission` leaves a response above 2 MiB in its socket while the `fetches` area and the other large responses in transit take twice that area's limit.
+Nothing is discarded, so no quota is wasted. Waiting responses pass in their order, after those of live fetches, which carry all jobs' partitions. The wait counts as progress for
+the request's timeout. Paused readers can hold the memory, so after a second they discard their responses, and the next response passes unless earlier ones are still in transit.
+
+**Test.** `ResponseAdmissionTest` and `ClientThreadTest.largeResponsesWaitWhileTheMemoryIsExceeded`. `reproductions/connectors/large-records-exhaust-heap` and the three scripts below each passed
+in one run. In those, the large record took 0.4 s, the other job's events up to 0.7 s, and the burst 0.5 s.
+
+**Cost.** A waiting response occupies its connection, so beside such batches the other jobs' fetches can wait too. Fetches can take twice their area, plus one response.
 
 ## The reverted fix
 
@@ -25,5 +32,6 @@ That fixed this bug, but an independent tester (a model) found three regressions
 
 The last regression follows from discarding responses, so the commit was reverted with its tests, and the attempts were not kept.
 
-**Rejected designs.** Waiting at the socket discards nothing, but would occupy connections that other jobs need. Reserving the size of the last response does
+**Rejected designs.** Waiting at the socket was first rejected, because it occupies connections that other jobs need. The priority of live fetches answers that. Reserving `max.message.bytes` for each
+request would slow every topic with a high limit and small batches. Reserving the size of the last response does
 not cover the first fetches, which all start together.

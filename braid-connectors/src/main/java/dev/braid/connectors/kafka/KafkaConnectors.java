@@ -219,6 +219,7 @@ public final class KafkaConnectors implements AutoCloseable {
 
   private void startThread(KafkaSettings settings) {
     ClientThread thread = ClientThread.startThread(settings.getProperties());
+    fetchBudget.limitResponses(thread);
     schedulers.put(settings, new FetchScheduler(thread, fetchBudget));
   }
 

@@ -247,7 +247,8 @@ final class BrokerConnections {
         continue;
       }
       long transferredBytes = selector.countTransferredBytes(connection.node.idString());
-      if (transferredBytes != connection.transferredBytes) {
+      if (transferredBytes != connection.transferredBytes
+          || selector.getAdmission().getWaitingConnections().contains(connection.node.idString())) {
         connection.transferredBytes = transferredBytes;
         connection.progressMillis = nowMillis;
         // The first bytes only enter the socket's buffer, which says nothing about the broker.
@@ -376,6 +377,10 @@ final class BrokerConnections {
     connection.progressMillis = nowMillis;
     connection.hasStartedTransfer = false;
     getClassState(request).inFlightCount++;
+    // A live fetch carries the partitions of all jobs.
+    selector
+        .getAdmission()
+        .setUrgent(connection.node.idString(), request.requestClass() == RequestClass.LIVE_FETCH);
     try {
       network.send(
           network.newClientRequest(

@@ -3,6 +3,7 @@ package dev.braid.connectors.kafka.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.braid.base.memory.MemoryPool;
 import java.net.InetAddress;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -50,6 +51,7 @@ public final class ClientThread implements Executor, AutoCloseable {
   private final NetworkClient network;
   private final AddressResolver resolver;
   private final ConnectionPool connections;
+  private final ResponseAdmission admission = new ResponseAdmission();
   private final Queue<Runnable> actions = new ConcurrentLinkedQueue<>();
   private final PriorityQueue<Timer> timers =
       new PriorityQueue<>((left, right) -> Long.signum(left.deadlineNanos - right.deadlineNanos));
@@ -61,7 +63,9 @@ public final class ClientThread implements Executor, AutoCloseable {
     LogContext logContext = new LogContext();
     ProgressSelector selector =
         new ProgressSelector(
-            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext), logContext);
+            ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+            admission,
+            logContext);
     this.resolver = new AddressResolver(nameService, usesKerberos(config));
     this.network = createNetworkClient(config, selector, resolver, logContext);
     this.connections = new ConnectionPool(network, selector, resolver, this);
@@ -92,6 +96,14 @@ public final class ClientThread implements Executor, AutoCloseable {
       actions.add(action);
       network.wakeup();
     }
+  }
+
+  /**
+   * Lets large responses wait while {@code memory} is far beyond its limit. {@code onShortage} runs
+   * on this thread if they have waited for long.
+   */
+  public void limitResponses(MemoryPool memory, Runnable onShortage) {
+    admission.setMemory(memory, onShortage);
   }
 
   /** Starts {@code operation} on this thread. */

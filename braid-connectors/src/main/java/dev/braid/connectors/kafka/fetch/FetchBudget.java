@@ -2,6 +2,7 @@ package dev.braid.connectors.kafka.fetch;
 
 import dev.braid.base.memory.MemoryPool;
 import dev.braid.base.memory.PoolAccount;
+import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.RequestClass;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -62,6 +63,19 @@ public final class FetchBudget {
   /** Lowers {@code maxBytes}, so that the requests to one silent broker cannot fill an account. */
   int limitRequestBytes(int maxBytes) {
     return clampBytes(limitBytes / 16, MIN_REQUEST_BYTES, maxBytes);
+  }
+
+  /** Makes the responses of {@code thread} that exceed their reservations wait for memory. */
+  public void limitResponses(ClientThread thread) {
+    thread.execute(() -> thread.limitResponses(pool, this::reclaimIdleMemory));
+  }
+
+  private void reclaimIdleMemory() {
+    List<Share> shares;
+    synchronized (this) {
+      shares = jobsById.values().stream().flatMap(job -> job.shares.stream()).toList();
+    }
+    shares.forEach(share -> share.onShortage.run());
   }
 
   /** Adds a reader. {@code onShortage} asks it to discard its responses if it is idle. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.base.memory.MemoryPool;
 import dev.braid.connectors.kafka.FakeBroker;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.Node;
@@ -66,6 +68,29 @@ class ClientThreadTest {
       connection.getOutputStream().write(new byte[] {0, 0, 0, 1, 7});
 
       assertRetriableFailure(response);
+    }
+  }
+
+  @Test
+  void largeResponsesWaitWhileTheMemoryIsExceeded() throws Exception {
+    MemoryPool memory = new MemoryPool(1 << 20);
+    memory.addBytes(2 << 20);
+    AtomicInteger shortageCount = new AtomicInteger();
+    client.execute(() -> client.limitResponses(memory, shortageCount::incrementAndGet));
+    try (FakeBroker broker = new FakeBroker(0)) {
+      sendRequest(broker.node, 30_000).get();
+      assertThat(shortageCount).hasValue(0);
+      for (int id = 1; id <= 100; id++) {
+        broker.liveBrokers.add(new Node(id, "h".repeat(30_000), 1));
+      }
+
+      CompletableFuture.allOf(sendRequest(broker.node, 30_000), sendRequest(broker.node, 30_000))
+          .get(120, SECONDS);
+      assertThat(shortageCount).hasValue(2);
+
+      memory.addBytes(-memory.getUsedBytes());
+      sendRequest(broker.node, 30_000).get();
+      assertThat(shortageCount).hasValue(2);
     }
   }
 
