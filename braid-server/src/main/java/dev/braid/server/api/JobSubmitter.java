@@ -26,24 +26,27 @@ import dev.braid.core.plan.JobPlan;
 import dev.braid.core.plan.SinkPlan;
 import dev.braid.core.plan.SourcePlan;
 import dev.braid.core.plan.ViewPlan;
-import dev.braid.core.plan.WindowPlan;
 import dev.braid.core.record.ProgramSizeCheck;
 import dev.braid.server.http.HttpException;
+import dev.braid.server.imports.ParallelActions;
 import dev.braid.state.object.ObjectStore;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles a submitted or updated job, prepares its topics and hands it to the coordinator. */
 final class JobSubmitter {
   private static final int MAX_PENDING_SUBMISSIONS = 16;
+  private static final int TOPIC_THREAD_COUNT = 12;
 
   private record ClusterSnapshot(ClusterStatus status, List<JobStatus> jobs) {}
 
@@ -126,15 +129,19 @@ final class JobSubmitter {
     try {
       return preparation.prepareOperation(cluster);
     } catch (TopicException failure) {
-      String message = String.valueOf(failure.getMessage());
-      throw failure.isTransient()
-          ? HttpException.ofUnavailable(message)
-          : HttpException.ofBadRequest(message);
+      throw describeFailure(failure);
     } catch (OperationException conflict) {
       throw HttpException.ofConflict(String.valueOf(conflict.getMessage()));
     } catch (IllegalArgumentException invalid) {
       throw HttpException.ofBadRequest(String.valueOf(invalid.getMessage()));
     }
+  }
+
+  private static HttpException describeFailure(TopicException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return failure.isTransient()
+        ? HttpException.ofUnavailable(message)
+        : HttpException.ofBadRequest(message);
   }
 
   private BiConsumer<Coordinator, Callback<JobTopology>> prepareSubmission(
@@ -365,38 +372,57 @@ final class JobSubmitter {
       List<SinkPlan> sinks,
       InputTopic input,
       @Nullable Integer aggregateCount,
-      ClusterSnapshot cluster)
-      throws TopicException {
+      ClusterSnapshot cluster) {
     int workerCount = cluster.status().countActiveWorkers();
     Map<String, String> usersByTopicId = describeResultTopicUsers(cluster.jobs());
     input.listTopicIds().forEach(id -> usersByTopicId.put(id, "this job's source"));
     int defaultCount =
         JobDefaults.chooseResultPartitionCount(
             workerCount, input.startOffsets().size(), aggregateCount);
+    TopicAdministrator inputCluster =
+        topics.bindToCluster(plan.source().bootstrapServers(), input.clusterId());
+    Map<String, ResultTopic> preparedTopics = new ConcurrentHashMap<>();
+    runForEachSink(
+        sinks,
+        sink -> {
+          try {
+            ViewPlan view = plan.views().get(sink.view());
+            ResultTopic topic =
+                plan.deduplicates()
+                    ? inputCluster.prepareEventTopic(plan.source(), sink, defaultCount)
+                    : inputCluster.prepareViewTopic(
+                        plan.source(), view, sink, defaultCount, defaultCount);
+            reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
+            if (!plan.deduplicates()) {
+              topics
+                  .bindToCluster(sink.bootstrapServers(), topic.clusterId())
+                  .adjustCleanupSettings(
+                      sink, view.window(), ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
+            }
+            preparedTopics.put(sink.name(), topic);
+          } catch (TopicException failure) {
+            throw describeFailure(failure);
+          }
+        });
     Map<String, ResultTopic> results = new LinkedHashMap<>();
-    for (SinkPlan sink : sinks) {
-      WindowPlan window = plan.views().get(sink.view()).window();
-      TopicAdministrator inputCluster =
-          topics.bindToCluster(plan.source().bootstrapServers(), input.clusterId());
-      ResultTopic topic =
-          plan.deduplicates()
-              ? inputCluster.prepareEventTopic(plan.source(), sink, defaultCount)
-              : inputCluster.prepareViewTopic(
-                  plan.source(), plan.views().get(sink.view()), sink, defaultCount, defaultCount);
-      reserveTopic(sink, topic, usersByTopicId, cluster.status().clusterId());
-      if (!plan.deduplicates()) {
-        topics
-            .bindToCluster(sink.bootstrapServers(), topic.clusterId())
-            .adjustCleanupSettings(
-                sink, window, ResultTopicMonitor.isJobInput(topic, cluster.jobs()));
-      }
-      results.put(sink.name(), topic);
-    }
+    sinks.forEach(
+        sink -> results.put(sink.name(), Objects.requireNonNull(preparedTopics.get(sink.name()))));
     return results;
   }
 
+  /**
+   * A topic takes dozens of round trips to Kafka, so several are prepared at once. The first goes
+   * alone, so that one of two clusters that submit the same job gets all its topics.
+   */
+  static <T> void runForEachSink(List<T> sinks, Consumer<T> action) {
+    if (!sinks.isEmpty()) {
+      action.accept(sinks.get(0));
+      ParallelActions.runActions(sinks.subList(1, sinks.size()), TOPIC_THREAD_COUNT, action);
+    }
+  }
+
   private static Map<String, String> describeResultTopicUsers(List<JobStatus> jobs) {
-    Map<String, String> usersByTopicId = new HashMap<>();
+    Map<String, String> usersByTopicId = new ConcurrentHashMap<>();
     for (JobStatus job : jobs) {
       for (ResultTopic topic : job.topology().results()) {
         usersByTopicId.put(topic.topicId(), "job '" + job.topology().name() + "'");
