@@ -1,6 +1,7 @@
 package dev.braid.core.warmup;
 
 import dev.braid.base.runtime.Callback;
+import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.connector.Connectors;
 import dev.braid.core.connector.InputPartition;
 import dev.braid.core.connector.PartitionOffsets;
@@ -21,6 +22,7 @@ final class WarmUpConnectors implements Connectors {
   private final long startOffset;
   private long endOffset;
   private long highestReadOffset;
+  private boolean hasLostInput;
 
   WarmUpConnectors(InputPartition input, Consumer<Runnable> loop, long startOffset) {
     this.input = input;
@@ -34,6 +36,11 @@ final class WarmUpConnectors implements Connectors {
    */
   void setEndOffset(long offset) {
     endOffset = Math.max(offset, highestReadOffset);
+  }
+
+  /** Returns whether Kafka has deleted records of the range, or they are unreadable. */
+  boolean hasLostInput() {
+    return hasLostInput;
   }
 
   @Override
@@ -73,10 +80,20 @@ final class WarmUpConnectors implements Connectors {
 
     @Override
     public @Nullable RecordBatch pollBatch() {
-      RecordBatch batch = nextOffset < endOffset ? reader.pollBatch() : null;
+      RecordBatch batch = nextOffset < endOffset && !hasLostInput ? pollInput() : null;
       nextOffset = batch == null ? nextOffset : batch.toOffset();
       highestReadOffset = Math.max(highestReadOffset, nextOffset);
       return batch;
+    }
+
+    /** The job may no longer need these records, so the copy's source must report no loss. */
+    private @Nullable RecordBatch pollInput() {
+      try {
+        return reader.pollBatch();
+      } catch (PermanentFailureException recordsAreLost) {
+        hasLostInput = true;
+        return null;
+      }
     }
 
     @Override

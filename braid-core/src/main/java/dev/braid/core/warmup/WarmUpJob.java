@@ -124,6 +124,7 @@ public final class WarmUpJob implements WarmUp {
   private final TaskHost host;
   private final Map<TaskId, TaskState> states = new LinkedHashMap<>();
   private int completedRoundCount;
+  private boolean hasFailedTask;
   private Phase phase = Phase.LOADING;
 
   /** {@code input} is any partition of {@code job}, and has the bounds {@code offsets}. */
@@ -168,10 +169,15 @@ public final class WarmUpJob implements WarmUp {
     return completedRoundCount;
   }
 
+  boolean hasFailedTask() {
+    return hasFailedTask;
+  }
+
   @Override
   public boolean isFinished() {
     return completedRoundCount == ROUND_COUNT
-        || states.containsValue(TaskState.FAILED)
+        || connectors.hasLostInput()
+        || hasFailedTask()
         || store.getWrittenByteCount() > environment.memoryBytes();
   }
 
@@ -262,6 +268,7 @@ public final class WarmUpJob implements WarmUp {
     @Override
     public void handleTaskReport(TaskReport report) {
       states.put(report.task(), report.state());
+      hasFailedTask |= report.state() == TaskState.FAILED;
     }
 
     @Override

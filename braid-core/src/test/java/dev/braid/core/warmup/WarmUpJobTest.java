@@ -89,7 +89,10 @@ class WarmUpJobTest {
   void endsWhenItsRecordsAreDeleted() {
     isDeleted = true;
 
-    assertThat(runJob(5000, 64 << 20).getCompletedRoundCount()).isZero();
+    WarmUpJob job = runJob(5000, 64 << 20);
+
+    assertThat(job.getCompletedRoundCount()).isZero();
+    assertThat(job.hasFailedTask()).as("a failed task logs the advice to repair").isFalse();
   }
 
   private WarmUpJob runJob(int recordCount, long memoryBytes) {
