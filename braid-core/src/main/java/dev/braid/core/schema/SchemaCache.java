@@ -61,6 +61,31 @@ public final class SchemaCache {
     entries.updateAndGet(previous -> copyWithEntry(previous, new Key(uniqueName, id), added));
   }
 
+  /** Unlike {@link #findSchema}, this does not count as a use. */
+  boolean hasSchema(String uniqueName, int id) {
+    return getEntries().containsKey(new Key(uniqueName, id));
+  }
+
+  /** Returns whether schemas that no record has needed yet may take further memory. */
+  boolean hasSpareRoom() {
+    return sumBytes(getEntries()) < limitBytes / 2;
+  }
+
+  /** Adds {@code schema} as the first to be evicted, unless it would evict another. */
+  void offerSchema(String uniqueName, int id, WriterSchema schema) {
+    Key key = new Key(uniqueName, id);
+    Entry added = new Entry(schema, new AtomicLong());
+    entries.updateAndGet(
+        previous ->
+            previous.containsKey(key) || sumBytes(previous) + schema.getMemoryBytes() > limitBytes
+                ? previous
+                : copyWithEntry(previous, key, added));
+  }
+
+  private static long sumBytes(Map<Key, Entry> schemas) {
+    return schemas.values().stream().mapToLong(entry -> entry.schema.getMemoryBytes()).sum();
+  }
+
   private Map<Key, Entry> getEntries() {
     return Objects.requireNonNull(entries.get());
   }
@@ -68,9 +93,7 @@ public final class SchemaCache {
   private Map<Key, Entry> copyWithEntry(Map<Key, Entry> previous, Key key, Entry added) {
     Map<Key, Entry> copy = new HashMap<>(previous);
     copy.remove(key);
-    long usedBytes =
-        added.schema.getMemoryBytes()
-            + copy.values().stream().mapToLong(entry -> entry.schema.getMemoryBytes()).sum();
+    long usedBytes = added.schema.getMemoryBytes() + sumBytes(copy);
     while (usedBytes > limitBytes && !copy.isEmpty()) {
       Map.Entry<Key, Entry> oldest =
           Collections.min(

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaConnectors implements Connectors {
   private record ResolverKey(String uniqueName, RegistryTopic topic) {}
 
-  private record SharedResolver(SchemaResolver resolver, Set<InputPartition> users) {}
+  private record SharedResolver(
+      SchemaResolver resolver, SchemaPrefetcher prefetcher, Set<InputPartition> users) {}
 
   private final Connectors connectors;
   private final SchemaEnvironment environment;
@@ -50,6 +51,8 @@ public final class SchemaConnectors implements Connectors {
             unused ->
                 new SharedResolver(
                     new SchemaResolver(environment, job.name(), job.uniqueName(), topic),
+                    new SchemaPrefetcher(
+                        environment, new SchemaStore(environment.store(), job.uniqueName())),
                     new HashSet<>()));
     InputPartition resolving = new ResolvingPartition(input, key, shared, /* idChecks= */ null);
     shared.users.add(resolving);
@@ -130,6 +133,7 @@ public final class SchemaConnectors implements Connectors {
     public void close() {
       if (shared.users.remove(this) && shared.users.isEmpty()) {
         resolvers.remove(key);
+        shared.prefetcher.close();
       }
       input.close();
     }

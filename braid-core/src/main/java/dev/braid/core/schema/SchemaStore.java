@@ -65,6 +65,12 @@ public record SchemaStore(ObjectStore store, String uniqueName) {
                 () -> readSchemas(ids.iterator(), new TreeMap<>(), callback)));
   }
 
+  /** Yields the ids whose second object, which completes a first use, is stored. */
+  void listPrimaryIds(Callback<SortedSet<Integer>> callback) {
+    SortedSet<Integer> ids = new TreeSet<>();
+    collectIds(formatPrimaryPrefix(), ids, callback, () -> callback.handleSuccess(ids));
+  }
+
   /** Proposes all schemas of {@code original}, and yields their number. */
   public void copySchemas(SchemaStore original, Callback<Integer> callback) {
     original.listSchemas(

@@ -153,6 +153,21 @@ class AvroScheduleTest {
   }
 
   @Test
+  void schemaThatAnotherWorkerHasStoredEarlierIsUsedDuringAnOutageOfTheStore() {
+    job.simulation.getCheckers().getScope().removeBound();
+    assertThat(job.getMachine(SOURCE)).isNotEqualTo(job.getMachine(TaskId.ofSource(1)));
+    job.produceColdEvents(1, 5 * BLOCK_SIZE);
+    job.assertConverges();
+    job.simulation.runFor(31 * SECOND);
+    bucket.getService().getInterceptor().holdItems(request -> true);
+
+    job.produceKeyEvents(1);
+    job.simulation.runFor(5 * SECOND);
+
+    assertThat(job.getMetric(SOURCE, TaskMetric.POSITION)).isEqualTo(1);
+  }
+
+  @Test
   void schemaThatAnotherWorkerHasStoredIsUsedDuringAnOutageOfTheStore() {
     job.simulation.getCheckers().getScope().removeBound();
     assertThat(job.getMachine(SOURCE)).isNotEqualTo(job.getMachine(TaskId.ofSource(1)));
