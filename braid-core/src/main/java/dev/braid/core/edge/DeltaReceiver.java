@@ -464,6 +464,13 @@ public final class DeltaReceiver implements Subscriptions.Receiver {
   public void collectStatistics(TaskStatistics statistics) {
     statistics.values().put(TaskMetric.DELTAS_APPLIED, deltaCount);
     edgeProgress.findStall(this::getSender).ifPresent(statistics.problems()::add);
+    if (inputProgress != null) {
+      inputProgress
+          .findStall(
+              context.getNanos(),
+              partition -> context.getTopology().getTaskName(getSender(partition)))
+          .ifPresent(statistics.problems()::add);
+    }
   }
 
   public Urgency getUrgency() {

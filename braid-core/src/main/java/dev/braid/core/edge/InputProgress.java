@@ -1,9 +1,14 @@
 package dev.braid.core.edge;
 
 import dev.braid.core.channel.EventTime;
+import dev.braid.core.job.DeliveryProblem;
 import dev.braid.state.Horizon;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +25,9 @@ import java.util.stream.IntStream;
  * partition idle, and leaves the event time unchanged.
  */
 final class InputProgress {
+  /** Both the clock and the leading partition advance this far before a stall is reported. */
+  private static final long STALL_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(5);
+
   private final long roundNanos;
   private final long idleRoundCount;
   private final BitSet reportedPartitions = new BitSet();
@@ -47,6 +55,15 @@ final class InputProgress {
   private long lastRoundMillis = Horizon.NO_TIME;
   private long progressMillis = Horizon.NO_TIME;
 
+  /** The highest event time that a round has had. */
+  private long highestEventMillis = Horizon.NO_TIME;
+
+  /** When that last rose, and the leading partition's time then. */
+  private long advanceNanos;
+
+  private long leadingMillisAtAdvance = Horizon.NO_TIME;
+  private long leadingMillis = Horizon.NO_TIME;
+
   InputProgress(long roundNanos, long idleTimeoutNanos) {
     this.roundNanos = roundNanos;
     idleRoundCount = idleTimeoutNanos / roundNanos;
@@ -54,6 +71,26 @@ final class InputProgress {
 
   long getMillis() {
     return progressMillis;
+  }
+
+  /** Returns a problem if state accumulates because one partition's event time stands still. */
+  Optional<DeliveryProblem> findStall(long nowNanos, IntFunction<String> getSourceName) {
+    if (leadingMillisAtAdvance == Horizon.NO_TIME
+        || leadingMillis - leadingMillisAtAdvance < STALL_TIMEOUT_MILLIS
+        || nowNanos - advanceNanos < TimeUnit.MILLISECONDS.toNanos(STALL_TIMEOUT_MILLIS)) {
+      return Optional.empty();
+    }
+    int partition = findSlowestPartition();
+    return DeliveryProblem.createIfLasting(
+        DeliveryProblem.Cause.EXPIRY_STALLED,
+        nowNanos - advanceNanos,
+        "No window expires and the state grows, because the records of %s have %s"
+            .formatted(
+                getSourceName.apply(partition),
+                eventMillis[partition] == Horizon.NO_TIME
+                    ? "no valid time"
+                    : "old or invalid times. Its event time is "
+                        + Instant.ofEpochMilli(eventMillis[partition])));
   }
 
   /** Declares that the partition's next report may come from another worker. */
@@ -87,6 +124,7 @@ final class InputProgress {
       lastRoundWallMillis = latestWallMillis;
       lastRoundNanos = reportTimes.findLatestNanos();
       countActiveRound();
+      recordAdvance(latestWallMillis, nowNanos);
       long roundMillis =
           Arrays.stream(completeThroughMillis).reduce(computeEventMillis(), Math::min);
       progressMillis = Math.min(roundMillis, lastRoundMillis);
@@ -134,12 +172,31 @@ final class InputProgress {
     }
   }
 
+  private void recordAdvance(long wallMillis, long nowNanos) {
+    leadingMillis =
+        Math.min(wallMillis, Arrays.stream(eventMillis).reduce(Horizon.NO_TIME, Math::max));
+    long slowestMillis = Math.min(wallMillis, computeEventMillis());
+    if (slowestMillis > highestEventMillis || leadingMillisAtAdvance == Horizon.NO_TIME) {
+      highestEventMillis = slowestMillis;
+      advanceNanos = nowNanos;
+      leadingMillisAtAdvance = leadingMillis;
+    }
+  }
+
   /** Returns the time of the slowest partition that is not idle. The last active one never is. */
   private long computeEventMillis() {
     return IntStream.range(0, eventMillis.length)
         .filter(partition -> !isIdle(partition))
         .mapToLong(partition -> eventMillis[partition])
         .min()
+        .orElseThrow();
+  }
+
+  private int findSlowestPartition() {
+    long slowestMillis = computeEventMillis();
+    return IntStream.range(0, eventMillis.length)
+        .filter(index -> eventMillis[index] == slowestMillis && !isIdle(index))
+        .findFirst()
         .orElseThrow();
   }
 }

@@ -54,7 +54,9 @@ public record DeliveryProblem(Cause cause, long durationMillis, String message) 
     /** All tasks run and advance, but the results are old. */
     FALLING_BEHIND,
     /** Another job of the cluster writes an input topic, and is stopped or behind. */
-    INPUT_JOB_BEHIND;
+    INPUT_JOB_BEHIND,
+    /** One partition's event time stands still while others advance, so no window expires. */
+    EXPIRY_STALLED;
 
     /** Returns whether this is only an effect, which another cause or a recovery may explain. */
     public boolean isSymptom() {

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partition 0 has the event time {@code n} at second {@code n}, and partition 1 is idle. */
@@ -20,6 +21,29 @@ class InputProgressTest {
   void runUntilPartitionIsIdle() {
     runRounds(1, 20, 0);
     assertThat(progress.getMillis()).isEqualTo(19);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OLD, true", "IDLE, false", "BEHIND, false", "ALL_SILENT, false"})
+  void stallIsReportedOnlyWhileOneActivePartitionStandsStill(String input, boolean isStalled) {
+    for (int second = 21; second <= 900; second++) {
+      long nowMillis = 1000L * second;
+      recordReport(0, input.equals("ALL_SILENT") ? 20 : nowMillis, nowMillis, second, 0);
+      long eventMillis =
+          switch (input) {
+            case "OLD" -> 1 + second % 2;
+            case "BEHIND" -> nowMillis / 10;
+            default -> 0;
+          };
+      recordReport(1, eventMillis, nowMillis, second, 0);
+    }
+
+    assertThat(
+            progress
+                .findStall(TimeUnit.SECONDS.toNanos(900), partition -> "source-" + partition)
+                .stream())
+        .hasSize(isStalled ? 1 : 0)
+        .allMatch(problem -> problem.message().contains("source-1"));
   }
 
   @Test

@@ -78,6 +78,8 @@ public final class DeliveryTracker {
     Map<Cause, Problem> problems =
         groupProblems(
             job.getTopology(), affectedTasks.values(), problem -> !problem.isBackupProblem());
+    // It explains no delay of results, so it must hide no other problem.
+    Problem expiryStall = problems.remove(Cause.EXPIRY_STALLED);
     if (!cluster.isStoreReachable() && job.status().state() != JobStatus.State.CANCELLED) {
       addOwnProblem(
           problems,
@@ -129,6 +131,9 @@ public final class DeliveryTracker {
       inputJobs
           .findDelayedInput(job.getTopology())
           .ifPresent(delay -> addOwnProblem(problems, Cause.INPUT_JOB_BEHIND, delay));
+    }
+    if (expiryStall != null) {
+      problems.put(Cause.EXPIRY_STALLED, expiryStall);
     }
     Delivery delivery = new Delivery(List.copyOf(problems.values()), sinks, recordsPerSecond);
     entriesByJobId.put(job.getTopology().id(), new Entry(delivery, affectedTasks));
