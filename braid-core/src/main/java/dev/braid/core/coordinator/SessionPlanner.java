@@ -47,9 +47,11 @@ final class SessionPlanner {
   /** The sessions that are proved to have ended, until the state no longer has them. */
   private final Set<Integer> endedSessionIds = new TreeSet<>();
 
+  private final DuplicateIdDetector duplicateIds = new DuplicateIdDetector();
   private long nextJoinNanos = Long.MIN_VALUE;
 
-  private record JoinAttempt(WorkerRegistration registration, long arrivalNanos) {}
+  private record JoinAttempt(
+      WorkerRegistration registration, long firstArrivalNanos, long arrivalNanos) {}
 
   SessionPlanner(
       Clock clock,
@@ -85,10 +87,17 @@ final class SessionPlanner {
 
   /** Queues a request that has no session yet, and returns whether it is new. */
   boolean queueJoinRequest(WorkerRegistration registration) {
-    JoinAttempt previous =
-        joinsByAddress.put(
-            registration.node().address(), new JoinAttempt(registration, clock.getNanos()));
-    return previous == null || !previous.registration().equals(registration);
+    long now = clock.getNanos();
+    NodeInfo node = registration.node();
+    JoinAttempt previous = joinsByAddress.get(node.address());
+    boolean isNew = previous == null || !previous.registration().equals(registration);
+    long firstArrivalNanos = previous == null || isNew ? now : previous.firstArrivalNanos();
+    joinsByAddress.put(node.address(), new JoinAttempt(registration, firstArrivalNanos, now));
+    WorkerSession holder = detector.findSessionByNodeId(node.id());
+    if (holder != null) {
+      duplicateIds.pollWarning(node, holder.getNode(), firstArrivalNanos, now).ifPresent(LOG::warn);
+    }
+    return isNew;
   }
 
   /** Takes the proof that a session has ended, and returns whether it is new. */

@@ -48,6 +48,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerAgent {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerAgent.class);
+  private static final long JOIN_WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_STATE_BACKOFF_COUNT = 3;
   private static final int WORKERS_PER_BROADCAST_INTERVAL = 1000;
 
@@ -90,6 +92,7 @@ public final class WorkerAgent {
   private long nextStateRequestNanos;
   private int stateBackoffCount;
   private long behindSinceNanos = Clock.NEVER;
+  private long nextJoinWarningNanos = Clock.NEVER;
 
   private record Session(int id, MajorityLease lease, SessionTasks tasks) {}
 
@@ -313,7 +316,9 @@ public final class WorkerAgent {
       lastHealth = measuredHealth;
       if (current == null) {
         broadcastMessage(new JoinRequest(registration));
+        maybeWarnOfPendingJoin(now);
       } else {
+        nextJoinWarningNanos = Clock.NEVER;
         if (shutdown.isExiting()) {
           broadcastMessage(new ExitRequest(current.id()));
         }
@@ -333,6 +338,18 @@ public final class WorkerAgent {
           now, taskKey -> current != null && current.tasks().hasTask(taskKey));
     }
     return Math.min(nextHeartbeatNanos, sentPositions.step(now, state.getSessions().size()));
+  }
+
+  /** A worker gets no state before its first session, so only a coordinator knows the cause. */
+  private void maybeWarnOfPendingJoin(long nowNanos) {
+    if (nowNanos >= nextJoinWarningNanos) {
+      LOG.warn(
+          "No coordinator admits this worker. Another worker may have its id {}, or {} may lack a majority or the object store. Their logs name the cause",
+          registration.node().id(),
+          coordinatorAddresses);
+      nextJoinWarningNanos = Clock.NEVER;
+    }
+    nextJoinWarningNanos = Math.min(nextJoinWarningNanos, nowNanos + JOIN_WARNING_INTERVAL_NANOS);
   }
 
   private void handleGrant(String sender, Grant grant) {

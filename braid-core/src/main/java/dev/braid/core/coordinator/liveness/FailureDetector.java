@@ -321,6 +321,11 @@ public final class FailureDetector {
     return liveness == null ? null : liveness.session;
   }
 
+  public @Nullable WorkerSession findSessionByNodeId(String nodeId) {
+    Liveness liveness = sessionsByNodeId.get(nodeId);
+    return liveness == null ? null : liveness.session;
+  }
+
   public boolean hasSessionWithNodeId(String nodeId) {
     return sessionsByNodeId.containsKey(nodeId);
   }
