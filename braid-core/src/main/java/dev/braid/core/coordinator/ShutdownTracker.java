@@ -33,6 +33,9 @@ final class ShutdownTracker {
   private static final long REQUEST_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** An ordinary stop has ended by then, and costs the other coordinators nothing. */
+  private static final long ASSISTANCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** An evaluation visits every task. */
   private static final long EVALUATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -47,6 +50,9 @@ final class ShutdownTracker {
   private long expiryNanos = Long.MIN_VALUE;
   private long ownRequestExpiryNanos = Long.MIN_VALUE;
   private long nextEvaluationNanos = Long.MIN_VALUE;
+
+  /** From then on, this process also checks the jobs that a peer is stopping. */
+  private long assistanceNanos = Clock.NEVER;
 
   /** Until then no record is removed, because a peer may be waiting for its outcome. */
   private long removalNanos = Long.MIN_VALUE;
@@ -157,6 +163,7 @@ final class ShutdownTracker {
     }
     nextEvaluationNanos = clock.getNanos() + EVALUATION_INTERVAL_NANOS;
     confirmOutcomes(draft, state, ownSlot);
+    maybeAssistPeer(draft, state);
     if (isActive()) {
       addOutcomes(draft, state);
       state.getJobs().stream()
@@ -164,6 +171,26 @@ final class ShutdownTracker {
           .forEach(job -> draft.putStop(job, StopRecord.ofRequest(draft.getNextVersion())));
     } else if (clock.getNanos() >= removalNanos && canJobsContinue(state)) {
       listJobsWithRecord(state).forEach(job -> draft.putStop(job, null));
+    }
+  }
+
+  /** The peer may be cut off from Kafka. Any other outcome depends on that peer's timeouts. */
+  private void maybeAssistPeer(StateDraft draft, ClusterState state) {
+    List<JobState> jobs = listPendingJobs(state);
+    if (isActive() || jobs.isEmpty() || !peers.hasExitingCoordinator()) {
+      assistanceNanos = Clock.NEVER;
+      return;
+    }
+    assistanceNanos = Math.min(assistanceNanos, clock.getNanos() + ASSISTANCE_DELAY_NANOS);
+    if (clock.getNanos() >= assistanceNanos) {
+      Map<JobState, JobStop> stops = evaluateStops(state);
+      if (stops.values().stream()
+          .allMatch(
+              stop ->
+                  stop.computeOutcome() == StopOutcome.COMPLETE
+                      && stop.describeAwaitedStep().isEmpty())) {
+        putOutcomes(draft, stops);
+      }
     }
   }
 
@@ -189,17 +216,9 @@ final class ShutdownTracker {
 
   /** Adds the outcomes of all stopping jobs, once waiting can improve none of them. */
   private void addOutcomes(StateDraft draft, ClusterState state) {
-    Map<JobState, JobStop> stops = new LinkedHashMap<>();
-    long progress = 0;
-    for (JobState job : listJobsWithRecord(state)) {
-      if (StopOutcome.ofJob(job) == StopOutcome.PENDING) {
-        long requestId = getRecord(job).requestId();
-        JobStop stop = new JobStop(job, reports, deletionChecks, requestId, state.canPlaceTasks());
-        stops.put(job, stop);
-        progress += 1 + stop.measureProgress();
-      }
-    }
-    timeouts.recordProgress(progress);
+    Map<JobState, JobStop> stops = evaluateStops(state);
+    timeouts.recordProgress(
+        stops.values().stream().mapToLong(stop -> 1 + stop.measureProgress()).sum());
     Optional<String> awaitedStep =
         stops.values().stream().flatMap(stop -> stop.describeAwaitedStep().stream()).findFirst();
     if (awaitedStep.isEmpty()
@@ -214,6 +233,25 @@ final class ShutdownTracker {
       }
       LOG.warn("The shutdown has timed out while waiting for {}", awaitedStep.get());
     }
+    putOutcomes(draft, stops);
+  }
+
+  private Map<JobState, JobStop> evaluateStops(ClusterState state) {
+    Map<JobState, JobStop> stops = new LinkedHashMap<>();
+    for (JobState job : listPendingJobs(state)) {
+      long requestId = getRecord(job).requestId();
+      stops.put(job, new JobStop(job, reports, deletionChecks, requestId, state.canPlaceTasks()));
+    }
+    return stops;
+  }
+
+  private static List<JobState> listPendingJobs(ClusterState state) {
+    return listJobsWithRecord(state).stream()
+        .filter(job -> StopOutcome.ofJob(job) == StopOutcome.PENDING)
+        .toList();
+  }
+
+  private static void putOutcomes(StateDraft draft, Map<JobState, JobStop> stops) {
     stops.forEach(
         (job, stop) ->
             draft.putStop(

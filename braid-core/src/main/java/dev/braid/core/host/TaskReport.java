@@ -37,6 +37,9 @@ public record TaskReport(
     CheckpointRecord checkpoints,
     List<ResultLoss> resultLosses,
     int layoutGeneration) {
+  /** The {@code cause} of a restart that a rescale needs. */
+  public static final String SPLIT_CAUSE = "one of its aggregate tasks was split";
+
   /** Creates the report of an epoch whose view has no appended aggregates. */
   public TaskReport(
       int jobId,

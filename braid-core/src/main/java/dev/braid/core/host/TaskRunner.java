@@ -200,7 +200,7 @@ final class TaskRunner {
       restart(0, "the job or its parent's storage prefix has changed");
     }
     if (!hasEnded() && hasOtherSenders(newPlacement.getTopology())) {
-      restart(0, "one of its aggregate tasks was split");
+      restart(0, TaskReport.SPLIT_CAUSE);
     }
     if (newAssignment.isHandingOver() && !assignment.isHandingOver()) {
       handoverRequestNanos = services.clock().getNanos();
@@ -411,6 +411,7 @@ final class TaskRunner {
     deadlineNanos = Math.min(deadlineNanos, storeDeadline);
     Task task = current.getTask();
     if (task == null) {
+      updateStopActivity(current, /* scanStepCount= */ 0, nowNanos);
       return;
     }
     if (isHalted()) {
@@ -431,7 +432,7 @@ final class TaskRunner {
     long taskDeadline = task.step(nowNanos);
     updateResultLosses(task);
     updateFinalCheckpoint(current, task);
-    updateStopActivity(current, task, nowNanos);
+    updateStopActivity(current, task.countScanSteps(), nowNanos);
     deadlineNanos = Math.min(deadlineNanos, taskDeadline);
     CheckpointRecord checkpoints = task.describeCheckpoints();
     if (!checkpoints.equals(reportedCheckpoints)) {
@@ -477,7 +478,7 @@ final class TaskRunner {
     };
   }
 
-  private void updateStopActivity(LoadedTask current, Task task, long nowNanos) {
+  private void updateStopActivity(LoadedTask current, long scanStepCount, long nowNanos) {
     if (!assignment.needsFinalCheckpoint()) {
       stopActivity = null;
       return;
@@ -485,11 +486,11 @@ final class TaskRunner {
 
     StopActivity activity =
         stopActivity == null
-            ? new StopActivity(nowNanos, collectStatistics(), task.countScanSteps())
+            ? new StopActivity(nowNanos, collectStatistics(), scanStepCount)
             : stopActivity;
     stopActivity = activity;
     if (nowNanos >= activity.getNextCheckNanos()
-        && (activity.checkActivity(nowNanos, collectStatistics(), task.countScanSteps())
+        && (activity.checkActivity(nowNanos, collectStatistics(), scanStepCount)
             || current.isWritingCheckpoint()
             || current.findBackup().filter(TaskBackup::isCopying).isPresent())) {
       setStopProgress(stopProgress.countActivity());
@@ -498,7 +499,11 @@ final class TaskRunner {
   }
 
   private void setStopProgress(StopProgress progress) {
-    if (!progress.equals(stopProgress) && state != TaskState.RESTORING && !hasEnded()) {
+    // A task that is restoring answers no request, but reports its activity.
+    if (!progress.equals(stopProgress)
+        && (state != TaskState.RESTORING
+            || (progress.requestId() == StopProgress.NO_REQUEST && baseCopy == null))
+        && !hasEnded()) {
       stopProgress = progress;
       sendReport();
     }

@@ -11,15 +11,18 @@ import dev.braid.core.control.ControlMessage;
 import dev.braid.core.control.StopOutcome;
 import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.coordinator.DeletionChecker;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.placement.StopRecord;
 import dev.braid.core.worker.ExitProgress;
 import dev.braid.simulation.cluster.CoordinatorProcess;
 import dev.braid.simulation.cluster.WorkerProcess;
+import dev.braid.simulation.fault.CheckpointFaults;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import dev.braid.simulation.fault.ResultPartitionFaults;
+import dev.braid.simulation.runtime.RemoteService;
 import dev.braid.simulation.runtime.RemoteService.ServiceFault;
 import dev.braid.simulation.workload.WindowShape;
 import java.io.IOException;
@@ -29,6 +32,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -434,6 +438,61 @@ class ShutdownScheduleTest {
     StopOutcome outcome = runShutdown(coordinators.get(0));
 
     assertThat(outcome).isEqualTo(StopOutcome.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, COMPLETE", "1, 1, COMPLETE", "2, 1, COMPLETE", "0, 3, UNDELIVERED_ROWS"})
+  void coordinatorWithoutKafkaTakesTheCheckOfAPeer(
+      int firstIndex, int cutCount, StopOutcome expectedOutcome) {
+    for (CoordinatorProcess process : coordinators.subList(firstIndex, firstIndex + cutCount)) {
+      process.callCoordinator(
+          coordinator ->
+              coordinator.setDeletionChecker(
+                  (topology, callback) -> callback.handleFailure(new IOException("no broker"))));
+    }
+
+    assertThat(runShutdown(coordinators.get(firstIndex))).isEqualTo(expectedOutcome);
+    assertInputIsCheckpointed();
+  }
+
+  @Test
+  void shutdownWaitsForARestoreThatKeepsDownloading() {
+    ScriptedJob slowJob = new ScriptedJob();
+    for (int round = 0; round < 3; round++) {
+      slowJob.produceColdEvents(0, 2000);
+      slowJob.runUntilCheckpoint(slowJob.owner);
+    }
+    slowJob.assertConverges();
+    new BackupOperator(slowJob.simulation).backUpJob();
+    CheckpointFaults.destroyCheckpoints(
+        slowJob.simulation, slowJob.owner, /* deletesObjects= */ true);
+    var interceptor = slowJob.simulation.getBucket().getService().getInterceptor();
+    String prefix = slowJob.simulation.getTopology().getBackupPrefix(slowJob.owner);
+    Predicate<RemoteService.Request> isOwnersRead =
+        request ->
+            request.operation().equals("get")
+                && request.target().contains(prefix.substring(prefix.indexOf('/')));
+    var reads = interceptor.holdItems(isOwnersRead);
+    slowJob.restartTasks(slowJob.owner);
+    slowJob.runUntilHeld(reads);
+    CoordinatorProcess process = slowJob.simulation.getCluster().listCoordinators().get(0);
+    AtomicReference<StopOutcome> outcome = new AtomicReference<>(StopOutcome.PENDING);
+    int restoringPollCount = 0;
+
+    // Each read of the restore takes 4 s.
+    for (int poll = 1; poll < 3000 && outcome.get() == StopOutcome.PENDING; poll++) {
+      boolean isRestoring = slowJob.getState(slowJob.owner) == TaskState.RESTORING;
+      restoringPollCount += isRestoring ? 1 : 0;
+      if (poll % 40 == 0 || !isRestoring) {
+        reads.releaseItems();
+        reads = interceptor.holdItems(isOwnersRead);
+      }
+      process.callCoordinator(coordinator -> outcome.set(coordinator.prepareShutdown()));
+      slowJob.simulation.runFor(100 * MILLISECOND);
+    }
+
+    assertThat(restoringPollCount).as("polls of 100 ms during the restore").isGreaterThan(150);
+    assertThat(outcome.get()).isEqualTo(StopOutcome.COMPLETE);
   }
 
   @Test
