@@ -902,7 +902,8 @@ components:
               cause:
                 enum: [kafka_unreachable, kafka_refused, kafka_throttled, input_blocked, sink_blocked, store_stalled,
                   takeover_blocked, lease_lapsed, result_topic_deletes_rows, expired_rows_lost, unclean_election_enabled, source_stalled, sink_stalled,
-                  results_stalled, ranking_stalled, schema_unavailable, falling_behind, input_job_behind]
+                  results_stalled, ranking_stalled, schema_unavailable, falling_behind, input_job_behind,
+                  expiry_stalled]
               task: { type: [string, "null"] }
               task_count: { type: integer }
               duration_ms: { $ref: "#/components/schemas/OptionalCount" }
@@ -1092,6 +1093,9 @@ components:
         fenced_after_ms: { type: [integer, "null"] }
         restored_after_ms: { type: [integer, "null"] }
         running_after_ms: { type: [integer, "null"] }
+        has_exact_times:
+          type: boolean
+          description: False if the answering coordinator was down, paused or cut off during the recovery.
         committed_after_ms: { type: [integer, "null"] }
 
     Task:

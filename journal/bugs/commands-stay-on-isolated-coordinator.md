@@ -7,6 +7,10 @@
 
 **Cause:** Such a coordinator stays ready, because readiness needs no majority. A timeout of its connection to a worker counts as a request that may have arrived.
 
-**Fix:** None was tried, for lack of time. The bug is open. Other nodes' forwarding and the deployments' probes also depend on readiness.
+**Fix:** A coordinator fails `/readyz` once it has lost its majority and hears no heartbeats of most workers, or of some while it misses the store too. Commands already
+ask unready nodes last. It still answers status requests. Demanding a majority alone would have made workers refuse the status while two of three coordinators are down.
+A first attempt counted suspected workers, but a coordinator that hears nobody suspects nobody.
 
-**Test:** `reproductions/faults/commands-stay-on-isolated-coordinator` is expected to fail.
+**Test:** `NetworkCutTest.onlyACoordinatorThatLosesItsPeersAndTheWorkersIsIsolated`, and `reproductions/faults/commands-stay-on-isolated-coordinator`.
+
+**Cost:** If most coordinators and most workers are down, the remaining workers forward no status request. The remaining coordinator answers it.

@@ -255,6 +255,14 @@ public final class Coordinator {
   }
 
   /**
+   * Returns whether it has lost the majority of the coordinators, and so many workers that it may
+   * be the one that is cut off. Clients should then ask another node first.
+   */
+  public boolean isIsolated() {
+    return peers.isIsolated(membership.getSlot(), getClusterState());
+  }
+
+  /**
    * Returns false while this process may have created its cluster by mistake, in the empty mount
    * point of a running cluster's store. It must then neither deny that cluster's jobs nor take new
    * ones.
@@ -535,6 +543,9 @@ public final class Coordinator {
     }
     if (isTick && membership.isRegistered()) {
       shutdown.updateTimers(getClusterState());
+      if (!peers.hasMajorityStatus(getClusterState())) {
+        recoveries.recordObservationGap();
+      }
       takeover.maybeLogWait(getClusterState());
     }
     if (!replica.isStoreReachable()) {
@@ -573,6 +584,7 @@ public final class Coordinator {
     long pauseNanos = pauses.measurePauseNanos();
     if (pauseNanos > 0) {
       detector.restartObservation();
+      recoveries.recordObservationGap();
       pauseGuard.recordPause(pauseNanos);
       requestRound();
     }

@@ -9,6 +9,8 @@ import java.util.List;
  *
  * @param startWallMillis the lost worker's last heartbeat, or the report that the task had stopped
  * @param committedAfterMillis when its sink tasks had also committed the rows that waited for them
+ * @param hasExactTimes false if this coordinator was down, paused or cut off during the recovery,
+ *     so that the times tell only when it learned of each phase
  */
 public record Recovery(
     Cause cause,
@@ -19,14 +21,15 @@ public record Recovery(
     long fencedAfterMillis,
     long restoredAfterMillis,
     long runningAfterMillis,
-    long committedAfterMillis) {
+    long committedAfterMillis,
+    boolean hasExactTimes) {
   public static final long INCOMPLETE = -1;
 
   /** Why the tasks needed new epochs. */
   public enum Cause {
     WORKER_LOST,
     TASK_RESTART,
-    /** A drain or rebalancing. The time until they run is the pause of the handover. */
+    /** A drain, rebalancing or a rescale. The time until they run is the pause of the handover. */
     PLANNED_MOVE
   }
 }

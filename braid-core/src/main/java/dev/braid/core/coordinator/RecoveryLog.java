@@ -27,10 +27,15 @@ final class RecoveryLog {
   /** Applies to planned moves and to failures separately, so that neither evicts the other. */
   private static final int MAX_RECOVERY_COUNT = 100;
 
+  /** What a coordinator learns this soon after a gap may have happened during the gap. */
+  private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Clock clock;
   private final FailureDetector detector;
   private final ReportTable reports;
   private final Deque<Entry> entries = new ArrayDeque<>();
+
+  private long observedSinceNanos = Long.MIN_VALUE;
 
   private enum Phase {
     PLACED,
@@ -53,6 +58,8 @@ final class RecoveryLog {
 
     /** The tasks before this index have completed the first remaining phase. */
     int taskIndex;
+
+    boolean hasExactTimes;
 
     Entry(
         Recovery.Cause cause,
@@ -81,7 +88,8 @@ final class RecoveryLog {
           phaseMillis.getOrDefault(Phase.FENCED, Recovery.INCOMPLETE),
           phaseMillis.getOrDefault(Phase.RESTORED, Recovery.INCOMPLETE),
           phaseMillis.getOrDefault(Phase.RUNNING, Recovery.INCOMPLETE),
-          phaseMillis.getOrDefault(Phase.COMMITTED, Recovery.INCOMPLETE));
+          phaseMillis.getOrDefault(Phase.COMMITTED, Recovery.INCOMPLETE),
+          hasExactTimes);
     }
   }
 
@@ -89,6 +97,12 @@ final class RecoveryLog {
     this.clock = clock;
     this.detector = detector;
     this.reports = reports;
+  }
+
+  /** Declares that this coordinator has just been paused, or lacks a majority of its peers. */
+  void recordObservationGap() {
+    observedSinceNanos = clock.getNanos() + CATCH_UP_NANOS;
+    entries.forEach(entry -> entry.hasExactTimes &= entry.remainingPhases.isEmpty());
   }
 
   /** Opens a recovery for the epochs that {@code change} ends. Call it before the detector. */
@@ -104,7 +118,7 @@ final class RecoveryLog {
           && (placement.epoch() > old.epoch() || !placement.isAssigned())
           && !job.getTopology().isDropped(old.task())) {
         Origin origin =
-            new Origin(old.jobId(), old.session(), classifyCause(old, placement, current));
+            new Origin(old.jobId(), old.session(), classifyCause(old, placement, job, current));
         lostEpochs.computeIfAbsent(origin, absent -> new ArrayList<>()).add(old);
       }
     }
@@ -147,14 +161,25 @@ final class RecoveryLog {
         .toList();
   }
 
-  private static Recovery.Cause classifyCause(
-      TaskPlacement old, TaskPlacement next, ClusterState current) {
+  private Recovery.Cause classifyCause(
+      TaskPlacement old, TaskPlacement next, JobState job, ClusterState current) {
     if (!current.isSessionActive(old.session())) {
       return Recovery.Cause.WORKER_LOST;
     }
-    return next.session() == old.session() && old.getSuccessorSession() != old.session()
+    return next.session() == old.session()
+            && old.getSuccessorSession() != old.session()
+            && !isEndedByRescale(old, job)
         ? Recovery.Cause.TASK_RESTART
         : Recovery.Cause.PLANNED_MOVE;
+  }
+
+  /** A split gives new epochs to a running parent and its children, and restarts their peers. */
+  private boolean isEndedByRescale(TaskPlacement old, JobState job) {
+    TaskReport report = reports.findReport(old);
+    String cause = report == null ? null : report.cause();
+    return cause == null
+        ? job.getTopology().parallelism().rescale() != null
+        : cause.equals(TaskReport.SPLIT_CAUSE);
   }
 
   private Entry createEntry(
@@ -163,12 +188,17 @@ final class RecoveryLog {
         cause == Recovery.Cause.WORKER_LOST
             ? detector.getLastHeartbeatNanos(session.id())
             : reports.getStopNanos(epochs.get(0));
-    return new Entry(
-        cause,
-        session.getNode().id(),
-        epochs,
-        startNanos,
-        clock.getWallMillis() - measureMillisSince(startNanos));
+    Entry entry =
+        new Entry(
+            cause,
+            session.getNode().id(),
+            epochs,
+            startNanos,
+            clock.getWallMillis() - measureMillisSince(startNanos));
+    entry.hasExactTimes =
+        startNanos >= observedSinceNanos
+            && (cause != Recovery.Cause.WORKER_LOST || detector.hasSentHeartbeat(session.id()));
+    return entry;
   }
 
   private void addEntry(WorkerSession session, Recovery.Cause cause, List<TaskPlacement> epochs) {

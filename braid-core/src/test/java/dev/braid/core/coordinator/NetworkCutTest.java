@@ -62,6 +62,19 @@ class NetworkCutTest extends PartialFailureFixture {
   }
 
   @Test
+  void onlyACoordinatorThatLosesItsPeersAndTheWorkersIsIsolated() {
+    TestCoordinator first = cluster.coordinators.get(0);
+    cluster.network.cutLinks((sender, receiver) -> (sender == first) != (receiver == first));
+    cluster.runUntil(first.coordinator::isIsolated, 10_000);
+    assertThat(cluster.coordinators)
+        .filteredOn(node -> node.coordinator.isIsolated())
+        .containsExactly(first);
+
+    cluster.network.healLinks();
+    cluster.runUntil(() -> !first.coordinator.isIsolated(), 10_000);
+  }
+
+  @Test
   void workerWithAllSourcesIsNotRevokedForTheLinksToAGroup() {
     cluster.network.exchangesPackets =
         (worker, peer) -> worker == workers.get(0) || peer == workers.get(0);

@@ -88,7 +88,8 @@ record JobReport(
       @Nullable Long fencedAfterMs,
       @Nullable Long restoredAfterMs,
       @Nullable Long runningAfterMs,
-      @Nullable Long committedAfterMs) {}
+      @Nullable Long committedAfterMs,
+      boolean hasExactTimes) {}
 
   static JobReport describeJob(
       JobSnapshot snapshot,
@@ -217,7 +218,8 @@ record JobReport(
         describePhaseEnd(recovery.fencedAfterMillis()),
         describePhaseEnd(recovery.restoredAfterMillis()),
         describePhaseEnd(recovery.runningAfterMillis()),
-        describePhaseEnd(recovery.committedAfterMillis()));
+        describePhaseEnd(recovery.committedAfterMillis()),
+        recovery.hasExactTimes());
   }
 
   private static @Nullable Long describePhaseEnd(long elapsedMillis) {

@@ -242,7 +242,8 @@ public final class CoordinatorNode {
       versionFile.recordVersion(state.getClusterId(), state.getVersion());
     }
     clusterState = state;
-    readiness = Readiness.of(coordinator.isReady(), coordinator.isCutOff());
+    readiness =
+        Readiness.of(coordinator.isReady(), coordinator.isCutOff() || coordinator.isIsolated());
     if (coordinator.isReady()) {
       hasBeenReady = true;
     }

@@ -68,6 +68,11 @@ function createRecoveryRow(recovery) {
       recovery.tasks.length === 1 ? taskNames : formatCount(recovery.tasks.length, "task"),
     ),
     createSpan("phases", segments),
-    formatMillis(recovery.totalMillis) + (recovery.committed_after_ms === null ? " so far" : ""),
+    formatTotal(recovery),
   );
+}
+
+function formatTotal({ totalMillis, committed_after_ms: committedMillis, has_exact_times: hasExactTimes }) {
+  const text = formatMillis(totalMillis) + (committedMillis === null ? " so far" : "");
+  return hasExactTimes === false ? `${text} (this coordinator missed a part)` : text;
 }

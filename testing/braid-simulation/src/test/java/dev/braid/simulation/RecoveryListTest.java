@@ -1,7 +1,6 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
-import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.Recovery;
@@ -11,9 +10,6 @@ import org.junit.jupiter.api.Test;
 
 /** The recoveries that a coordinator lists for a job. */
 class RecoveryListTest {
-  private static final String RECOVERY_TIME_ISSUE =
-      "A coordinator that missed a part of a recovery reports a wrong duration";
-
   private final ScriptedJob job = new ScriptedJob();
 
   @Test
@@ -77,7 +73,8 @@ class RecoveryListTest {
   }
 
   @Test
-  void recoveryTimeExcludesTheCutOfTheCoordinator() {
+  void onlyTheCoordinatorThatWasCutOffHasNoExactTimes() {
+    job.simulation.runFor(2 * SECOND);
     job.faults.isolateNode("coordinator-0", 30 * SECOND);
     long startNanos = job.getNanos();
     job.faults.crashNode(job.getMachine(job.owner), /* isSilent= */ true);
@@ -86,16 +83,13 @@ class RecoveryListTest {
     assertThat(job.getNanos() - startNanos).isLessThan(10 * SECOND);
     job.simulation.runFor(40 * SECOND);
 
-    long recoveryMillis = getRecoveryMillis();
-
-    expectFailure(
-        RECOVERY_TIME_ISSUE,
-        "to be less than",
-        () -> assertThat(recoveryMillis).isLessThan(15_000));
+    assertThat(getRecovery(0).hasExactTimes()).isFalse();
+    assertThat(getRecovery(1).hasExactTimes()).isTrue();
+    assertThat(getRecovery(1).runningAfterMillis()).isLessThan(15_000);
   }
 
   @Test
-  void recoveryTimeIncludesTheOutageOfTheCoordinators() {
+  void recoveryAfterAnOutageOfTheCoordinatorsHasNoExactTimes() {
     for (int index = 0; index < 3; index++) {
       job.faults.crashNode("coordinator-" + index, /* isSilent= */ false);
     }
@@ -103,26 +97,38 @@ class RecoveryListTest {
     job.simulation.runFor(30 * SECOND);
     job.assertConverges();
 
-    long recoveryMillis = getRecoveryMillis();
-
-    expectFailure(
-        RECOVERY_TIME_ISSUE,
-        "to be greater than",
-        () -> assertThat(recoveryMillis).isGreaterThan(30_000));
+    assertThat(getRecovery(0).hasExactTimes()).isFalse();
   }
 
-  private long getRecoveryMillis() {
-    List<Recovery> recoveries = listRecoveries();
+  @Test
+  void rescaleIsNoFailure() {
+    job.produceKeyEvents(3 * ScriptedJob.BLOCK_SIZE);
+    RescaleScript script = new RescaleScript(job);
+    script.beginRescale(4);
+    script.runWithLoadUntilComplete();
+    job.assertConverges();
+
+    assertThat(listRecoveries())
+        .extracting(Recovery::cause)
+        .containsOnly(Recovery.Cause.PLANNED_MOVE);
+  }
+
+  private Recovery getRecovery(int coordinatorIndex) {
+    List<Recovery> recoveries = listRecoveries(coordinatorIndex);
     assertThat(recoveries).singleElement().matches(recovery -> recovery.runningAfterMillis() > 0);
-    return recoveries.get(0).runningAfterMillis();
+    return recoveries.get(0);
   }
 
   private List<Recovery> listRecoveries() {
+    return listRecoveries(0);
+  }
+
+  private List<Recovery> listRecoveries(int coordinatorIndex) {
     List<Recovery> recoveries = new ArrayList<>();
     job.simulation
         .getCluster()
         .listCoordinators()
-        .get(0)
+        .get(coordinatorIndex)
         .callCoordinator(node -> recoveries.addAll(node.getQueries().listRecoveries("job")));
     job.simulation.runFor(SECOND / 10);
     return recoveries;

@@ -35,6 +35,8 @@ public final class PeerTracker {
   /** By slot, the last status that arrived without a relay. */
   private final Map<Integer, Peer> directPeers = new TreeMap<>();
 
+  private boolean hasHadMajority;
+
   private record Peer(PeerStatus status, long arrivalNanos) {}
 
   public PeerTracker(Clock clock, ControlSettings settings, StatusClock statusClock) {
@@ -60,6 +62,7 @@ public final class PeerTracker {
     if (previous == null || status.sequence() > previous.sequence()) {
       peers.put(slot, new Peer(status, clock.getNanos()));
     }
+    hasHadMajority = hasHadMajority || hasMajorityStatus(state);
   }
 
   /** Call it after each recorded status. */
@@ -259,6 +262,20 @@ public final class PeerTracker {
                 .filter(peer -> peer.suspectedSessions().size() <= maxCount)
                 .count()
             >= state.getMajorityCount();
+  }
+
+  /**
+   * Returns whether {@code ownSlot} has lost its majority, and hears no heartbeats of most workers,
+   * or of some while it misses the store too. Coordinators that start one by one have lost no
+   * majority.
+   */
+  public boolean isIsolated(int ownSlot, ClusterState state) {
+    PeerStatus own = findRecentStatus(ownSlot);
+    return own != null
+        && hasHadMajority
+        && own.unheardSessions().size()
+            > (own.isStoreReachable() ? state.getSessions().size() / 2 : 0)
+        && !hasMajorityStatus(state);
   }
 
   /** Returns the revoked sessions that a majority has confirmed, which fences them. */
