@@ -92,6 +92,7 @@ public final class BackupCommand implements Runnable {
       if (objects.getTopology().awaitsStart()) {
         throw new CommandException("job " + job + " has not started, so it has no state to copy");
       }
+      target.checkIsOutsideOf(objects.getTopology().input().groupOwnerStorage());
       var unusedProgress = refreshBackups(client);
       CopyWriter.Result copy =
           target.tryCopy(objects, verifiesCopy, new Progress(spec.commandLine().getErr()));

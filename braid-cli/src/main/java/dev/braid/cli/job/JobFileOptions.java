@@ -9,6 +9,7 @@ import dev.braid.sql.JobFileException;
 import dev.braid.sql.MissingLibraryException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,6 +45,13 @@ public final class JobFileOptions {
     Map<String, String> merged = new LinkedHashMap<>(defaultParameters);
     merged.putAll(parameters);
     return merged;
+  }
+
+  /** Returns the names of {@code --set} that the file does not mention. */
+  List<String> listUnusedParameters() {
+    return parameters.keySet().stream()
+        .filter(name -> !getText().contains("${" + name + "}"))
+        .toList();
   }
 
   /** Compiles the file, and reports a mistake as {@code FILE:line:column: cause}. */

@@ -129,6 +129,7 @@ public final class StatusCommand implements Runnable {
       output.println();
       output.println("Rescale: " + RescaleCommand.describeProgress(status));
     }
+    printWaits(status, output);
     printFinalOffsets(status, output);
     printProblems(status, output);
     printSection(
@@ -173,8 +174,33 @@ public final class StatusCommand implements Runnable {
         "worker",
         "running_after_ms",
         "committed_after_ms",
+        "has_exact_times",
         "tasks");
     printRejections(status, output);
+  }
+
+  /** Names the waits that are no problem of the cluster, because a client has caused them. */
+  private static void printWaits(JsonNode status, PrintWriter output) {
+    JsonNode origin = status.path("origin");
+    if (origin.path("state").asText().equals("copying")
+        && List.of("import", "copy").contains(origin.path("kind").asText())) {
+      output.println();
+      output.println(
+          "The job waits for the upload of its %s. If that client has ended, run `braid cancel %s --delete-state` and submit the job again."
+              .formatted(origin.path("kind").asText(), status.path("name").asText()));
+    }
+    StringJoiner heldTasks = new StringJoiner(", ");
+    for (JsonNode recovery : status.path("recoveries")) {
+      // Any other restart is listed only with its new epoch.
+      if (recovery.path("cause").asText().equals("task_restart")
+          && recovery.path("placed_after_ms").isNull()) {
+        recovery.path("tasks").forEach(task -> heldTasks.add(task.asText()));
+      }
+    }
+    if (heldTasks.length() > 0) {
+      output.println();
+      output.println("Held tasks: " + heldTasks);
+    }
   }
 
   private static void printRejections(JsonNode status, PrintWriter output) {

@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,6 +76,11 @@ public final class SubmitCommand implements Runnable {
             .map(local -> Map.of("kafka", local.kafka()))
             .orElse(Map.of());
     jobFile.checkJob(defaultParameters);
+    for (String parameter : jobFile.listUnusedParameters()) {
+      spec.commandLine()
+          .getErr()
+          .println("warning: --set has no effect, because the file has no ${" + parameter + "}");
+    }
     String jobName = name != null ? name : getBaseName();
     BraidClient client = clientOptions.openClient();
     Map<String, String> parameters = jobFile.mergeParameters(defaultParameters);
@@ -128,22 +135,47 @@ public final class SubmitCommand implements Runnable {
         });
   }
 
-  /** Deletes the {@code stored} job if its upload fails, because it could never start. */
-  private static void uploadState(
-      BraidClient client, JsonNode stored, Consumer<JobObjects> upload) {
+  /**
+   * Deletes the {@code stored} job if its upload fails or a signal ends it, because it could never
+   * start.
+   */
+  private void uploadState(BraidClient client, JsonNode stored, Consumer<JobObjects> upload) {
     String jobName = stored.path("name").asText();
+    AtomicBoolean isUploading = new AtomicBoolean(true);
+    Runnable onSignal =
+        () -> {
+          if (isUploading.getAndSet(false)) {
+            spec.commandLine()
+                .getErr()
+                .println(
+                    "braid: the upload was interrupted. "
+                        + tryDeleteJob(client, stored).orElse("Job " + jobName + " is deleted"));
+            spec.commandLine().getErr().flush();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(onSignal, "abort-upload"));
     try {
       upload.accept(JobObjects.openJob(client, jobName, stored.path("instance").asText()));
     } catch (RuntimeException failure) {
-      try {
-        client.cancelJob(jobName, stored, /* deleteState= */ true, /* isForced= */ false, null);
-      } catch (ApiException e) {
-        throw new CommandException(
-            "%s%nRun `braid cancel %s --delete-state` before the next attempt (%s)"
-                .formatted(failure.getMessage(), jobName, e.getMessage()),
-            failure);
-      }
-      throw failure;
+      Optional<String> advice = isUploading.get() ? tryDeleteJob(client, stored) : Optional.empty();
+      throw advice.isEmpty()
+          ? failure
+          : new CommandException("%s%n%s".formatted(failure.getMessage(), advice.get()), failure);
+    } finally {
+      isUploading.set(false);
+    }
+  }
+
+  /** Returns what the operator has to do if the job remains. */
+  private static Optional<String> tryDeleteJob(BraidClient client, JsonNode stored) {
+    String jobName = stored.path("name").asText();
+    try {
+      client.cancelJob(jobName, stored, /* deleteState= */ true, /* isForced= */ false, null);
+      return Optional.empty();
+    } catch (ApiException e) {
+      return Optional.of(
+          "Run `braid cancel %s --delete-state` before the next attempt (%s)"
+              .formatted(jobName, e.getMessage()));
     }
   }
 

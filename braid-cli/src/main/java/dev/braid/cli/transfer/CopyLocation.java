@@ -14,6 +14,7 @@ import dev.braid.core.transfer.CopyIndex;
 import dev.braid.core.transfer.CopyReader;
 import dev.braid.core.transfer.CopyStore;
 import dev.braid.core.transfer.CopyWriter;
+import dev.braid.server.http.HttpServer;
 import dev.braid.server.imports.ParallelActions;
 import dev.braid.state.object.ObjectStore;
 import java.io.IOException;
@@ -70,6 +71,18 @@ public final class CopyLocation implements CopyStore, AutoCloseable {
     }
   }
 
+  /**
+   * Refuses the store at {@code clusterUri}. The same URI can also name another service's bucket.
+   */
+  public void checkIsOutsideOf(@Nullable String clusterUri) {
+    if (clusterUri != null
+        && uri.replaceFirst("/+$", "").equals(clusterUri.replaceFirst("/+$", ""))
+        && !list("cluster/").isEmpty()) {
+      throw new CommandException(
+          uri + " is the cluster's own store, so a copy there would not survive its loss");
+    }
+  }
+
   public CopyIndex readIndex() {
     byte[] content =
         get(CopyIndex.OBJECT_NAME)
@@ -102,7 +115,7 @@ public final class CopyLocation implements CopyStore, AutoCloseable {
     return translateFailure(
             () ->
                 Optional.ofNullable(
-                    new CopyWriter(objects, this, mapper, verifiesAll)
+                    new CopyWriter(objects, this, mapper, verifiesAll, HttpServer.MAX_BODY_BYTES)
                         .tryCopy(System.currentTimeMillis())))
         .orElse(null);
   }

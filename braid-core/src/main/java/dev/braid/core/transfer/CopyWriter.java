@@ -32,9 +32,10 @@ import org.jspecify.annotations.Nullable;
  * {@link CopyIndex} replaces it. See journal/import.md.
  *
  * @param verifiesAll whether the objects of the earlier copy are read again too
+ * @param maxObjectBytes the size of the largest object that a start from the copy can upload
  */
 public record CopyWriter(
-    Cluster cluster, CopyStore target, TaskMapper mapper, boolean verifiesAll) {
+    Cluster cluster, CopyStore target, TaskMapper mapper, boolean verifiesAll, int maxObjectBytes) {
   /**
    * A partial task discards a window only once its owner's backup holds that window's last rows. So
    * an owner that is copied later lacks none of them.
@@ -254,6 +255,11 @@ public record CopyWriter(
         target.put(name, content);
         sizes.put(name, (long) content.length);
         writtenBytes += content.length;
+      }
+      if (sizes.getOrDefault(name, 0L) > maxObjectBytes) {
+        throw new CopyException(
+            "object %s has over %d bytes, so no job could start from the copy; the earlier copy is intact"
+                .formatted(name, maxObjectBytes));
       }
       verifiedParts.add(part);
       neededNames.add(name);

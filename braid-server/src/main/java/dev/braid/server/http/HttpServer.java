@@ -21,7 +21,7 @@ public final class HttpServer {
   static final int MAX_REQUEST_LINE_BYTES = 64 << 10;
 
   static final int MAX_HEADER_BYTES = 16 << 10;
-  static final int MAX_BODY_BYTES = 16 << 20;
+  public static final int MAX_BODY_BYTES = 16 << 20;
 
   /** Bounds the pipelined requests that a connection buffers while its decoder is paused. */
   private static final int MAX_SOCKET_READ_BYTES = 16 << 10;

@@ -44,6 +44,8 @@ class StartFromCopyTest {
   private final MemoryCopyStore target = new MemoryCopyStore();
   private ScriptedJob job = new ScriptedJob(options -> options.backupIntervalNanos = SECOND);
 
+  private int maxObjectBytes = Integer.MAX_VALUE;
+
   /** Runs before each read of a backup. */
   private BiConsumer<TaskId, String> beforeRead = (task, object) -> {};
 
@@ -84,6 +86,19 @@ class StartFromCopyTest {
     assertThat(second.writtenBytes()).isBetween(1L, second.totalBytes() / 2);
     assertThat(second.totalBytes()).isEqualTo(measureCopy());
     startExactly(second).assertConverges();
+  }
+
+  @Test
+  void copyWithAnObjectThatNoStartCouldUploadIsRefused() {
+    job.produceEvents(300, 1);
+    produceSavedEvents();
+    copyJob();
+    byte[] index = target.get(CopyIndex.OBJECT_NAME).orElseThrow().content();
+    produceSavedEvents();
+    maxObjectBytes = 100;
+
+    assertThatThrownBy(this::copyJob).hasMessageContaining("no job could start from the copy");
+    assertThat(target.get(CopyIndex.OBJECT_NAME).orElseThrow().content()).isEqualTo(index);
   }
 
   @Test
@@ -271,7 +286,11 @@ class StartFromCopyTest {
           }
         };
     return new CopyWriter(
-        cluster, target, (tasks, function) -> tasks.stream().map(function).toList(), verifiesAll);
+        cluster,
+        target,
+        (tasks, function) -> tasks.stream().map(function).toList(),
+        verifiesAll,
+        maxObjectBytes);
   }
 
   /** Deletes the job and all input that {@code copy} does not need, and starts from the target. */

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cli.cluster.NodeRole;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
@@ -94,6 +96,39 @@ class ImportIT extends CountingJobFixture {
   }
 
   @Test
+  void signalDuringTheUploadDeletesTheJob() throws Exception {
+    topics.createTopic(job, 1);
+    topics.createTopic(job + "-b", 2);
+    writeFile("job.sql", SQL);
+    writeOffsets(0, 0);
+    BraidScript.Execution command =
+        startSubmission("--import", "v=/dev/stdin", "--import-offsets", "offsets.json");
+    // The rows exceed a pipe's buffer, so the write returns only once the upload has begun.
+    OutputStream input = command.process().getOutputStream();
+    input.write(
+        ("k,n\n"
+                + IntStream.range(0, 200_000)
+                    .mapToObj(index -> "k" + index + ",2\n")
+                    .collect(Collectors.joining()))
+            .getBytes(StandardCharsets.UTF_8));
+    assertThat(braid.runCommand("status", job).expectSuccess())
+        .contains("waits for the upload of its import");
+
+    // Unlike Process.destroy, this leaves the pipe open.
+    command.process().toHandle().destroy();
+
+    assertThat(command.waitForResult().expectFailure()).contains("Job " + job + " is deleted");
+    writeFile("v.csv", "k,n\nhot,3\n");
+    submitImport(0, 0).expectSuccess();
+    waitForRow("hot", 3);
+    assertThat(
+            braid
+                .runCommand("backup", job, "--to", CLUSTER.readManifest().storage())
+                .expectFailure())
+        .contains("the cluster's own store");
+  }
+
+  @Test
   void erasedKeyStaysErasedThroughAKillARescaleAndACopy() throws Exception {
     topics.createTopic(job, 1);
     topics.createTopic(job + "-b", 2);
@@ -170,14 +205,22 @@ class ImportIT extends CountingJobFixture {
   }
 
   private BraidScript.Result submitImport(long firstOffset, long lastOffset) throws IOException {
+    writeOffsets(firstOffset, lastOffset);
+    return submitJob("--import", "v=v.csv", "--import-offsets", "offsets.json");
+  }
+
+  private void writeOffsets(long firstOffset, long lastOffset) throws IOException {
     writeFile(
         "offsets.json",
         "{\"%1$s-b\": {\"1\": %3$d, \"0\": 0}, \"%1$s\": {\"0\": %2$d}}"
             .formatted(job, firstOffset, lastOffset));
-    return submitJob("--import", "v=v.csv", "--import-offsets", "offsets.json");
   }
 
   private BraidScript.Result submitJob(String... options) {
+    return startSubmission(options).waitForResult();
+  }
+
+  private BraidScript.Execution startSubmission(String... options) {
     Stream<String> command =
         Stream.of(
             "submit",
@@ -190,7 +233,7 @@ class ImportIT extends CountingJobFixture {
             "input=" + job + ";" + job + "-b",
             "--set",
             "results=" + resultTopic);
-    return braid.runCommand(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
+    return braid.startCommand(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
   }
 
   private void writeFile(String name, String text) throws IOException {
