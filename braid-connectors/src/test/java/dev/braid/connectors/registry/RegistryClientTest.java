@@ -1,5 +1,6 @@
 package dev.braid.connectors.registry;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static dev.braid.testsupport.StubRegistry.quoteSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,6 +154,22 @@ class RegistryClientTest {
     assertThatThrownBy(() -> KafkaSettings.parse(file, "file"))
         .hasMessageContaining("needs schema.registry.url")
         .hasMessageNotContaining("a:b");
+  }
+
+  @Test
+  void registryThatNoFileNamesGetsNoRequest() {
+    String file =
+        "bootstrap.servers=k:1\nbasic.auth.user.info=a:b\nschema.registry.url="
+            + registry.getUrl()
+            + "/listed";
+    RegistryClient secured =
+        KafkaSettings.createRegistryClient(List.of(KafkaSettings.parse(file, "file")));
+    assertThatThrownBy(() -> secured.fetchSchema(topic, 7)).isInstanceOf(SchemaException.class);
+
+    expectFailure(
+        "An admin token can make nodes send GET requests to any address",
+        "Expecting empty",
+        () -> assertThat(registry.listAuthorizations()).isEmpty());
   }
 
   private static String formatEntry(String name, String fieldType, String references) {

@@ -6,6 +6,7 @@ import static dev.braid.core.plan.ColumnType.DECIMAL;
 import static dev.braid.core.plan.ColumnType.TIMESTAMP;
 import static dev.braid.core.plan.ColumnType.VARCHAR;
 import static dev.braid.core.record.DecodedColumns.createColumn;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -306,6 +307,23 @@ class AvroScannerTest {
 
   private static Schema parseSchema(String schema) {
     return new Schema.Parser().parse(schema.replace('\'', '"'));
+  }
+
+  @Test
+  void olderRecordTakesTheDefaultOfANewerSchema() throws IOException {
+    String older = "{'type':'record','name':'r','fields':[{'name':'k','type':'string'}]}";
+    String newer = older.replace("}]}", "},{'name':'quantity','type':'long','default':1}]}");
+    TestDecoder decoder = new TestDecoder(older, createColumn("quantity", BIGINT));
+    decoder.decoder.setSchemas(
+        WriterSchemas.NONE
+            .withSchema(SCHEMA_ID, WriterSchema.parseSchema(older.replace('\'', '"')))
+            .withSchema(SCHEMA_ID + 1, WriterSchema.parseSchema(newer.replace('\'', '"'))));
+    String quantity = decoder.decodeRecord(encodeJson(older, "{'k':'a'}"));
+
+    expectFailure(
+        "Avro defaults do not apply to older records",
+        "but was",
+        () -> assertThat(quantity).isEqualTo("1"));
   }
 
   private static byte[] encodeJson(String schemaText, String json) throws IOException {

@@ -1,5 +1,6 @@
 package dev.braid.server.http;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,6 +175,16 @@ class HttpServerTest {
     String request =
         "GET /echo/a HTTP/1.1\r\nHost: localhost\r\nSec-Fetch-Site: " + site + "\r\n\r\n";
     assertThat(listStatuses(exchangeText(request))).containsExactly(status);
+  }
+
+  @Test
+  void commandOfAnotherLocalUserNeedsAToken() throws IOException {
+    List<String> statuses = listStatuses(exchangeText(formatPost(0)));
+
+    expectFailure(
+        "Every local user controls a cluster without a secret",
+        "200",
+        () -> assertThat(statuses).containsExactly("401"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.Extension;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,19 @@ class SecretsTest {
     assertThat(authority.formatCertificate())
         .isEqualTo(TestSecrets.createAuthority("a").formatCertificate())
         .isNotEqualTo(TestSecrets.createAuthority("b").formatCertificate());
+  }
+
+  @Test
+  void authorityCannotVouchForOtherSites() {
+    byte[] constraints =
+        TestSecrets.createAuthority("a")
+            .getCertificate()
+            .getExtensionValue(Extension.nameConstraints.getId());
+
+    expectFailure(
+        "The cluster's certificate authority can vouch for any site",
+        "not to be null",
+        () -> assertThat(constraints).isNotNull());
   }
 
   @Test

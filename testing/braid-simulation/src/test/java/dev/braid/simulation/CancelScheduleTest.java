@@ -89,6 +89,32 @@ class CancelScheduleTest {
     assertThat(getFinalOffsets()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void cancellationEndsWhileATaskWaitsForASourceWithoutState(
+      boolean isPartial, boolean losesState) {
+    TaskId task = isPartial ? job.partials.get(0) : job.owner;
+    simulation.getCheckers().getScope().removeBound();
+    job.getLoop(ScriptedJob.SOURCE)
+        .callHost(host -> host.pollBackups(simulation.getTopology().id(), 0));
+    job.getLoop(task).callHost(host -> host.pollBackups(simulation.getTopology().id(), 0));
+    simulation.runFor(2 * SECOND);
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+    Damage.loseStateAndBackup(simulation, ScriptedJob.SOURCE, /* deletesObjects= */ false);
+    simulation.runUntil(
+        "the source fails", () -> job.getState(ScriptedJob.SOURCE) == TaskState.FAILED);
+    if (losesState) {
+      Damage.loseState(simulation, task, /* deletesObjects= */ true);
+    } else {
+      job.restartTasks(task);
+    }
+    simulation.runFor(5 * SECOND);
+
+    requestCancellation(CancelMode.CHECKPOINT);
+
+    assertThat(waitForOutcome()).isEqualTo(false);
+  }
+
   @Test
   void forcedCancellationHasNoFinalOffsets() {
     requestCancellation(CancelMode.FORCE);

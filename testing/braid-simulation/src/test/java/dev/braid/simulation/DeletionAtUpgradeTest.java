@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.bytes.ByteReader;
@@ -120,6 +121,17 @@ class DeletionAtUpgradeTest {
     restartWithoutObjects(UnaryOperator.identity());
 
     assertThat(job.getState(job.owner)).isEqualTo(TaskState.FAILED);
+  }
+
+  @Test
+  void ownerThatHasExpiredNothingReplaysWithoutARepair() {
+    restartWithoutObjects(UnaryOperator.identity());
+    TaskState state = job.getState(job.owner);
+
+    expectFailure(
+        "An owner with a retention needs a repair although nothing has expired",
+        "FAILED",
+        () -> assertThat(state).isNotEqualTo(TaskState.FAILED));
   }
 
   /** This state equals that of an intact job which was upgraded before its first checkpoint. */

@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.BLOCK_SIZE;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Callback;
@@ -299,6 +300,25 @@ class RestoreScheduleTest {
     alternateHotSets(2);
 
     assertExactResults();
+  }
+
+  @Test
+  void taskWithIntactCheckpointsRecoversWhileBackupRequestsAreRefused() {
+    job = new ScriptedJob();
+    job.produceKeyEvents(3);
+    job.runUntilCheckpoint(job.owner);
+    job.faults.disturbStore(
+        "refuse the backup prefix",
+        RemoteService.ServiceFault.ofOutage(request -> request.target().startsWith("backups/")),
+        20 * SECOND);
+    job.restartTasks(job.owner);
+    job.simulation.runFor(15 * SECOND);
+    TaskState state = job.getState(job.owner);
+
+    expectFailure(
+        "Recoveries wait while the store refuses `backups/`",
+        "RESTORING",
+        () -> assertThat(state).isEqualTo(TaskState.RUNNING));
   }
 
   @ParameterizedTest
