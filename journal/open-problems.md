@@ -10,7 +10,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - Only a source's checkpoint has a checksum that reveals [reused leader epochs](reused-leader-epochs.md#what-remains). Cursors and result positions have none.
 - The owners of an added view [get no signal](input-truncation.md#evidence-in-another-owners-topic) from the version checks of the other views, and wait for a fixed time. They also ignore a truncation that only the other views' sources have found.
 - The cost of the [input positions](input-truncation.md#input-positions-in-each-transaction) has not been measured, and no model covers their compaction or the positions of slots.
-- Another program's record in a result topic can stop a sink after an election, with a message that blames a loss of input.
+- Another program's record in a result topic can stop a sink after an election. The message names that cause beside a loss of input, because the sink cannot tell them apart.
 - While an owner or a sink stays down after an election that coincided with a source's restart, every later recovery of an owner repeats the version check.
 
 ## Decoding
@@ -38,10 +38,8 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 ## Jobs and clusters
 
 - By the code, a job's topic checks wait for [its own sinks in another Kafka cluster](bugs/periodic-requests-wait-for-other-jobs-kafka.md) that is unreachable.
-- A submission with many sinks can [exceed its request timeout](bugs/many-sinks-exceed-submission-timeout.md).
 - `braid restart` waits for its timeout behind a failed source (`BraidTest`). No fix was tried: the list of tasks does not say whether a task needs that
   source, or whether the source still serves replays.
-- Commands [stay on a coordinator that is cut off](bugs/commands-stay-on-isolated-coordinator.md).
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge. A second cluster that cannot connect to it runs no task, but leaves it a state that it [cannot read](bugs/second-cluster-displaces-earlier-release.md#the-fence).
@@ -92,7 +90,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 
 ## Backups and skips
 
-- If Kafka is trimmed to the group's offset, a worker's warm-up can read below the log's start. It then logs an error that advises a repair of a healthy job, and ends early.
 - Random seeds corrupt a backup's manifest, but not its copies. Only `BackupTest` and `RestoreScheduleTest` do that.
 - A skip is refused if a source crashed under load and its receivers have different cursors, although no row would fall ([skips](skips.md)).
 - An owner with a retention that loses its checkpoints before its first backup needs `braid repair`, although nothing has expired.
@@ -184,7 +181,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
   In a burst, those on the paths took 8.7 s over HTTP and 16 s in the topic. One burst was also late for 40 s around smaller faults, probably because of Kafka.
 - The recorder can take its last sample during a planned move, which then fails the check of P1 that every task runs. That happened in one of those runs.
 - On those machines a kill misses its goal in two of three runs, with up to 2.4 s in the topic. An isolated worker took 4.1 s in the topic in a burst.
-- A coordinator that was cut off or down [reports wrong durations](bugs/recovery-duration-is-wrong.md) in the job's `recoveries`.
 - Workers that return stay nearly empty while faults follow each other within 60 s, for up to 10 minutes.
 - A worker without Kafka loses all its tasks, also those that need no Kafka. So does one that misses a broker, unless no other worker uses that broker, or it has never reached it. All keep theirs if more than half miss Kafka.
 - A coordinator that is cut off from most workers and from its peers reports their tasks as recovering to a client that asks it directly.
@@ -211,7 +207,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - One job's Kafka outage keeps a revoked worker [in quarantine](bugs/kafka-outage-blocks-other-jobs-drain.md#rebalancing-and-recoveries) for up to 5 minutes.
 - A task that has stopped for a planned move stays stopped if the store fails before its next epoch has loaded ([why](bugs/store-outage-stops-moving-task.md)).
 - While a sink works off a spilled backlog or a fill, a busy key can get rows more often than `commit_interval_ms`.
-- A cluster's shutdown gives up, and reports that, if a task stays `restoring` for 15 s while no other task advances.
 - `braid drain`, unlike SIGTERM, [waits for a held or failed source](bugs/drain-beside-lost-source-withholds-keys.md), which may serve no replays.
 - Placement by speed is tested only with reported values, and not on machines with different cores.
 
@@ -262,6 +257,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 ## Security
 
 - A client without a token can [test guesses of the cluster secret](bugs/offline-guesses-of-secret.md) offline.
+- [Four further limits](security-limits.md) need a privilege or an operator's mistake.
 
 ## Limits of Kafka and the store
 
@@ -299,16 +295,3 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
-
-## Misleading messages
-
-An independent test found these, and none is fixed.
-
-- `bin/braid-train-cache` ends a successful run with its private cluster's message about missing checkpoints. So does `braid cluster down` for a cluster that never had a job.
-- A restarting worker uses the cluster id 0 until it has a state, and its peers log that like two clusters on one store.
-- `braid status` says neither that a job waits for an upload, nor that a task is held. A rescale's restarts appear as failures.
-- `braid get` appends its hint about `--json-keys` to every 400. A comma between topics gets a message that does not name `;`.
-- An unused `--set` is accepted, and so is the cluster's own store as the target of `braid backup --to`.
-- The HTTP port in `--coordinators`, or the node port in `--url`, gives an error that does not mention the port.
-- `braid load` prints the producer's warnings for 30 s before it names a missing topic, and `braid drain --timeout` blames a job that is not running while all are.
-- Ctrl-C in the first seconds of `braid demo` leaves its directory.

@@ -43,6 +43,48 @@ class BraidTest {
     assertThat(node.listRequests()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "view v is grouped by (a, b), but the key's column count is 1 | --json-keys | --last",
+        "view v is grouped by (a, window_start), but the key's column count is 1 | --last | top",
+        "view v is a ranking; read it with /top | braid top | --json-keys",
+        "view v has DISTINCT ON | DISTINCT ON | --json-keys"
+      })
+  void hintOfGetFitsTheRefusal(String message, String expectedText, String unexpectedText) {
+    node.addResponse(400, "{'error':'" + message.replace("'", "\\u0027") + "'}");
+
+    assertThat(executeBraid("get job v a --url " + node.getUrl())).isOne();
+    assertThat(errors.toString()).contains(expectedText).doesNotContain(unexpectedText);
+  }
+
+  @Test
+  void statusNamesAnAwaitedUploadAndHeldTasks() {
+    node.addResponse(
+        200,
+        "{'name':'job','origin':{'kind':'import','state':'copying'},'recoveries':["
+            + "{'cause':'task_restart','tasks':['a'],'placed_after_ms':null},"
+            + "{'cause':'task_restart','tasks':['b'],'placed_after_ms':5}]}");
+
+    assertThat(executeBraid("status job --url " + node.getUrl())).isZero();
+    assertThat(output.toString()).contains("waits for the upload of its import");
+    assertThat(output.toString().lines()).contains("Held tasks: a");
+  }
+
+  @Test
+  void submitNamesAnUnusedParameter() {
+    node.addResponse(409, "{'error':'refused'}");
+
+    assertThat(
+            executeBraid(
+                "submit ../examples/pollenfeed.sql --set kafka=k:1 --set kafak=1 --url "
+                    + node.getUrl()))
+        .isOne();
+    assertThat(errors.toString()).contains("${kafak}").doesNotContain("${kafka}");
+  }
+
   @Test
   void jsonKeysAreSentAsValues() {
     node.addResponse(200, "{'results':[]}");

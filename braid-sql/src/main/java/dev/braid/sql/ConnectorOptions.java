@@ -113,7 +113,9 @@ final class ConnectorOptions {
 
   /** Returns a source's {@link SourcePlan#topic}. */
   String getTopicList() throws JobFileException {
-    if (hasUnusedParameter("topic") || !getText("topic").contains(SourcePlan.TOPIC_SEPARATOR)) {
+    if (hasUnusedParameter("topic")
+        || !(getText("topic").contains(SourcePlan.TOPIC_SEPARATOR)
+            || getText("topic").contains(","))) {
       return getTopic();
     }
     List<String> names =

@@ -171,6 +171,7 @@ class JobFileErrorTest {
           CREATE SOURCE s (k VARCHAR) WITH (topic = 'x', ^topic = 'y') | set twice
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x; x') | up to 32 different names
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x;') | up to 32 different names
+          CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = ^'x,y') | separated by ';'
           CREATE SOURCE s (k VARCHAR) WITH (bootstrap_servers = 'h:1', topic = 'x;y'); CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) FROM s GROUP BY k; CREATE SINK o FROM v WITH (topic = ^'y') | is the job's input
           CREATE SOURCE s (k VARCHAR) WITH (format = ^'protobuf') | must be 'json' or 'avro' or 'avro-confluent', but is 'protobuf'
           CREATE SOURCE s (k VARCHAR) ^WITH (bootstrap_servers = 'k', topic = 't', format = 'avro') | option schema_registry_url is missing

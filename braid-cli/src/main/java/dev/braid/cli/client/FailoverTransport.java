@@ -6,9 +6,11 @@ import dev.braid.cli.Deadline;
 import dev.braid.cli.Json;
 import dev.braid.cli.client.ApiRequest.Response;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,8 +109,11 @@ final class FailoverTransport {
               new ApiException(ApiException.UNREACHABLE, node + " did not answer: " + e);
         } catch (SSLHandshakeException e) {
           connectionFailure = e + ". --ca-file or BRAID_CA_FILE names the certificates to trust";
-        } catch (IOException e) {
+        } catch (ConnectException | UnknownHostException e) {
           connectionFailure = e.toString();
+        } catch (IOException e) {
+          connectionFailure =
+              e + ". A URL needs the port of a node's --http-listen, not of its --listen";
         }
       }
       if (transientFailure == null) {

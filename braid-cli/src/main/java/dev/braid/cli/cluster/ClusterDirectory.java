@@ -112,7 +112,7 @@ record ClusterDirectory(Path root) {
 
   /** The layouts of earlier releases lack {@code is_secured}, but their manifests tell. */
   private boolean hasSecuredManifest() {
-    return Files.exists(getManifestFile())
+    return hasManifest()
         && readManifest().listUrls().stream().anyMatch(url -> url.getScheme().equals("https"));
   }
 
@@ -128,6 +128,10 @@ record ClusterDirectory(Path root) {
 
   void deleteLayout() throws IOException {
     Files.deleteIfExists(getLayoutFile());
+  }
+
+  boolean hasManifest() {
+    return Files.exists(getManifestFile());
   }
 
   ClusterManifest readManifest() {

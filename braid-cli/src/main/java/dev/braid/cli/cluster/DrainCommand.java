@@ -54,7 +54,7 @@ public final class DrainCommand implements Runnable {
       }
       if (!deadline.waitForRetry(POLL_INTERVAL)) {
         throw new CommandException(
-            "%s still has %d tasks and keeps draining. Tasks move only while their job is running; see `braid status`"
+            "%s still has %d tasks and keeps draining. Tasks move a few at a time, and wait while their job is not running; see `braid status`"
                 .formatted(worker, taskCount));
       }
     }

@@ -134,7 +134,18 @@ public final class LocalCluster {
         });
     return readBestOutcome(runningNodes)
         .or(() -> readBestOutcome(nodes))
-        .orElse(StopOutcome.INCOMPLETE_CHECKPOINTS);
+        .orElseGet(
+            () ->
+                mayHaveJobs(runningNodes)
+                    ? StopOutcome.INCOMPLETE_CHECKPOINTS
+                    : StopOutcome.COMPLETE);
+  }
+
+  /** Returns false if the cluster has its own store, and its first start was aborted. */
+  private boolean mayHaveJobs(List<NodeProcess> runningNodes) {
+    return directory.hasManifest()
+        || !runningNodes.isEmpty()
+        || directory.readLayout().settings().storage() != null;
   }
 
   /** Ends all nodes without final checkpoints. */

@@ -21,7 +21,13 @@ public final class TemporaryCluster implements Closeable {
   public TemporaryCluster(Path parent, ClusterSettings settings, PrintWriter output)
       throws IOException {
     directory = new TemporaryDirectory(parent, output);
-    cluster = LocalCluster.startCluster(directory.getPath(), settings);
+    try {
+      cluster = LocalCluster.startCluster(directory.getPath(), settings);
+    } catch (RuntimeException failure) {
+      // A start that fails or is aborted has killed its nodes.
+      directory.close();
+      throw failure;
+    }
   }
 
   public LocalCluster getCluster() {

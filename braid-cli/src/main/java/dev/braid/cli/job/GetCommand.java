@@ -114,11 +114,21 @@ public final class GetCommand implements Runnable {
     try {
       return client.getRows(job, view, requestedKeys, timeout);
     } catch (ApiException e) {
-      if (hasJsonKeys || e.getStatusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+      String message = String.valueOf(e.getMessage());
+      if (e.getStatusCode() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw e;
+      } else if (message.contains("is a ranking")) {
+        throw new CommandException(message + ". The command is `braid top`", e);
+      } else if (hasJsonKeys || !message.contains("the key's column count")) {
         throw e;
       }
       throw new CommandException(
-          e.getMessage() + ". For a key of several values, write --json-keys '[\"a\",1]'", e);
+          message
+              + ". For a key of several values, write --json-keys '[\"a\",1]'"
+              + (message.contains("window_start")
+                  ? ", or read its latest windows with --last N"
+                  : ""),
+          e);
     }
   }
 

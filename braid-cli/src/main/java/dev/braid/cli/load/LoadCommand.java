@@ -93,6 +93,9 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     validateOptions();
     EventGenerator generator = new EventGenerator(createWorkload());
+    // The producer would warn at each retry, before the one error that names the topic or broker.
+    System.getProperties()
+        .putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka.clients.NetworkClient", "error");
     List<? extends EventWriter> writers = openWriters();
     try (TerminationSignal signal = new TerminationSignal()) {
       long startNanos = System.nanoTime();

@@ -196,7 +196,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
   @Override
   public void handleLowerVersion() {
     throw new PermanentFailureException(
-        "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published"
+        "Result topic '%s' has a higher version of a key than the job has now, so Kafka has lost input records that were already published, or another program has written a row to that topic"
             .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
         Diagnosis.ofKind(Diagnosis.Kind.DIVERGED));
   }

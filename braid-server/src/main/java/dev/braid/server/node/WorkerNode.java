@@ -22,6 +22,7 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.SwitchProposal;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskStatistics;
+import dev.braid.core.placement.ClusterState;
 import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.SourcePool;
 import dev.braid.core.placement.TopicClaim;
@@ -478,11 +479,21 @@ public final class WorkerNode {
     /** Packets name jobs by an id that only the cluster's id makes unique. */
     @Override
     public Handshake createHandshake() {
-      String clusterId = Long.toHexString(agent.getClusterState().getClusterId());
       return new Handshake(
-          "task traffic of the cluster %s on the storage %s"
-              .formatted(clusterId, runtime.formatStorage()),
-          runtime.info.address());
+          formatScope(agent.getClusterState().getClusterId()), runtime.info.address());
+    }
+
+    /** A worker learns the cluster's id only with its first session. */
+    @Override
+    public boolean isTransientMismatch(String peerScope) {
+      long unknownId = ClusterState.EMPTY.getClusterId();
+      return agent.getClusterState().getClusterId() == unknownId
+          || peerScope.equals(formatScope(unknownId));
+    }
+
+    private String formatScope(long clusterId) {
+      return "task traffic of the cluster %s on the storage %s"
+          .formatted(Long.toHexString(clusterId), runtime.formatStorage());
     }
 
     @Override

@@ -53,6 +53,7 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable PeerLink link;
 
   private boolean isEstablished;
+  private boolean isRefusalExpected;
 
   /** The bytes of the frames that have arrived since the last write. */
   private long unansweredBytes;
@@ -162,7 +163,7 @@ final class Connection extends ByteToMessageDecoder {
     } else if (cause instanceof SSLException) {
       transport.logRefusal(
           channel, "TLS failed, as it does when the cluster secrets differ: " + cause.getMessage());
-    } else if (!(failure instanceof IOException)) {
+    } else if (!(failure instanceof IOException) && !isRefusalExpected) {
       transport.logRefusal(channel, String.valueOf(cause.getMessage()));
     }
     channel.close();
@@ -171,6 +172,7 @@ final class Connection extends ByteToMessageDecoder {
   private void handleHandshake(Handshake peer) {
     String scope = transport.getOwner().createHandshake().scope();
     if (!peer.scope().equals(scope)) {
+      isRefusalExpected = transport.getOwner().isTransientMismatch(peer.scope());
       throw new FormatException(
           peer.address() + " expects " + peer.scope() + ", but this end expects " + scope);
     }

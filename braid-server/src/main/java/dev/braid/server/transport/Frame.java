@@ -28,6 +28,9 @@ record Frame(int stream, byte[] payload) {
 
   private static final int HEADER_BYTES = 10;
 
+  /** The letters "HTTP", as a frame's length. */
+  private static final int HTTP_RESPONSE_PREFIX = 0x48545450;
+
   /**
    * Consumes one frame from {@code input}, or returns null if it is incomplete.
    *
@@ -38,6 +41,10 @@ record Frame(int stream, byte[] payload) {
       return null;
     }
     long length = input.getUnsignedInt(input.readerIndex());
+    if (length == HTTP_RESPONSE_PREFIX) {
+      throw new FormatException(
+          "the peer answers with HTTP, so this is the port of its --http-listen instead of its --listen");
+    }
     if (length > maxPayloadBytes) {
       throw new FormatException("frame length " + length + " exceeds " + maxPayloadBytes);
     }

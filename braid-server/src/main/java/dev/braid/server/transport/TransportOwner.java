@@ -22,6 +22,11 @@ public interface TransportOwner {
    */
   default void handleEarlierRelease(Handshake peer) {}
 
+  /** Returns whether a peer's other scope is ordinary for a moment, and needs no warning. */
+  default boolean isTransientMismatch(String peerScope) {
+    return false;
+  }
+
   /** Returns false for a peer that is reached only over connections that it has opened. */
   default boolean canDial(String address) {
     return true;

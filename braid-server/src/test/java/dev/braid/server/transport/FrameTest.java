@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.base.bytes.FormatException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 
 class FrameTest {
@@ -21,6 +22,13 @@ class FrameTest {
     assertThat(frame.stream()).isEqualTo(300);
     assertThat(frame.payload()).isEqualTo(PAYLOAD);
     assertThat(wire.isReadable()).isFalse();
+  }
+
+  @Test
+  void httpResponseNamesTheWrongPort() {
+    ByteBuf wire = Unpooled.copiedBuffer("HTTP/1.1 400 Bad Request", StandardCharsets.US_ASCII);
+
+    assertThatThrownBy(() -> Frame.readFrom(wire, 100)).hasMessageContaining("--http-listen");
   }
 
   @Test
