@@ -49,6 +49,10 @@ final class CheckedReader implements AutoCloseable {
     return reader.getLastChecksum();
   }
 
+  BatchChecksum getFetchedChecksum() {
+    return reader.getFetchedChecksum();
+  }
+
   /** Reads until {@code endOffset} is reached, and returns all values since the start. */
   List<String> readThrough(long endOffset) throws InterruptedException {
     while (nextOffset < endOffset) {

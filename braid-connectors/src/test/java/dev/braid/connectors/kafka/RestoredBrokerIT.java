@@ -105,6 +105,20 @@ class RestoredBrokerIT extends SingleBrokerTestBase {
     assertThat(requestStatus(partition, deletedBatch)).isEqualTo(BatchStatus.DELETED);
   }
 
+  @Test
+  void readerNamesItsPrefetchedBatchBeforeThePoll() throws Exception {
+    String topic = fixture.createTopic(1);
+    InputPartition partition = fixture.openPartition(topic, 0);
+    fixture.produceValues(topic, List.of("prefetched"));
+
+    try (CheckedReader reader = new CheckedReader(partition, 0)) {
+      reader.waitForNotification();
+
+      assertThat(reader.getLastChecksum()).isEqualTo(BatchChecksum.NONE);
+      assertThat(reader.getFetchedChecksum()).isEqualTo(readChecksum(partition, 0));
+    }
+  }
+
   private BatchStatus requestStatus(InputPartition partition, BatchChecksum checksum)
       throws Exception {
     return retryUntilResult(callback -> partition.requestBatchStatus(checksum, callback));

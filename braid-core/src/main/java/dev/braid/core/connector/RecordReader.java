@@ -27,6 +27,11 @@ public interface RecordReader {
     return BatchChecksum.NONE;
   }
 
+  /** Like {@link #getLastChecksum}, but includes the batches that later polls will return. */
+  default BatchChecksum getFetchedChecksum() {
+    return getLastChecksum();
+  }
+
   /** Like {@link #getLastChecksum}, for the first Kafka batch with committed records. */
   default BatchChecksum getFirstChecksum() {
     return BatchChecksum.NONE;

@@ -95,6 +95,11 @@ final class ResolvingReader implements RecordReader {
   }
 
   @Override
+  public BatchChecksum getFetchedChecksum() {
+    return reader.getFetchedChecksum();
+  }
+
+  @Override
   public BatchChecksum getFirstChecksum() {
     return reader.getFirstChecksum();
   }

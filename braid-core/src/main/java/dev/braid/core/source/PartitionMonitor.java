@@ -322,7 +322,9 @@ final class PartitionMonitor {
     // After a truncation above the source's position, these would hold back all later marks.
     pendingMarks.removeIf(earlier -> earlier.endOffset() > mark.endOffset());
     mayFollowRestore =
-        offsets != null && context.getNanos() - offsetsRequestNanos > MIN_RESTORE_NANOS;
+        offsets != null
+            && (context.getNanos() - offsetsRequestNanos > MIN_RESTORE_NANOS
+                || result.endOffset() < offsets.endOffset());
     isRequesting = false;
     lastFailure = null;
     offsets = result;

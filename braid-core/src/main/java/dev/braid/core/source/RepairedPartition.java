@@ -140,6 +140,13 @@ public final class RepairedPartition implements InputPartition {
     }
 
     @Override
+    public BatchChecksum getFetchedChecksum() {
+      return kafkaReader == null
+          ? BatchChecksum.NONE
+          : addGeneration(kafkaReader.getFetchedChecksum());
+    }
+
+    @Override
     public BatchChecksum getFirstChecksum() {
       return kafkaReader == null
           ? BatchChecksum.NONE

@@ -68,6 +68,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
   private final PartitionObserver observer;
   private final PartitionClocks clocks;
   private final LeaderEpochHistory leaderEpochs;
+  private final RecordReader records;
   private final PartitionGaps gaps;
 
   private final Receivers receivers;
@@ -184,7 +185,7 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
         RepairedPartition.openPartition(context.getServices().connectors(), topology, partition);
     this.capturedChecksum = metadata.lastBatch();
     this.firstBatches = new FirstBatches(metadata.firstBatches());
-    RecordReader records =
+    this.records =
         input
             .withSchemaIdChecks()
             .openReader(
@@ -942,9 +943,13 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       }
       sender.requestNotices();
     }
-    // The reader verifies its last batch before it passes that, so a higher mark needs no lookup.
-    if (monitor.mayFollowRestore() && offsets.endOffset() <= getKnownBatch().lastOffset() + 1) {
-      checksums.repeatLookup(getKnownBatch());
+    if (monitor.mayFollowRestore()) {
+      // The reader verifies its last batch before it fetches more, so a higher mark needs no
+      // lookup.
+      BatchChecksum lastBatch = getKnownBatch().selectLater(records.getFetchedChecksum());
+      if (offsets.endOffset() <= lastBatch.lastOffset() + 1) {
+        checksums.repeatLookup(lastBatch);
+      }
     }
     if (isPublishing() && monitor.isIntactThrough(initialHead)) {
       evidence.recordCheckedLeader(offsets.leaderEpoch());

@@ -13,6 +13,8 @@ import dev.braid.core.coordinator.CancelMode;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.job.TaskMetric;
+import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
 import java.util.List;
@@ -259,6 +261,46 @@ class RestoredKafkaScheduleTest {
     job.produceColdEvents(0, 20);
 
     job.assertConverges();
+  }
+
+  /**
+   * The source waits at its emit limit, and its reader holds records that Kafka then loses. Those
+   * take it past the end offset of the restored partition.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void prefetchedRecordsOfALostLogAdvanceNoCompleteThrough(int outageSeconds) {
+    ScriptedJob lagging =
+        new ScriptedJob(
+            options -> {
+              options.backlogThresholdOffsets = 4;
+              options.maxFetchOffsetCount = 1;
+            });
+    var puts = lagging.holdStoreRequests(SOURCE, "put", "");
+    var firstFetches = lagging.holdKafkaRequests(SOURCE, "fetch");
+    lagging.produceColdEvents(0, 100);
+    lagging.simulation.runFor(SECOND);
+    firstFetches.releaseItems();
+    lagging.simulation.runFor(SECOND);
+    int position = (int) lagging.getMetric(SOURCE, TaskMetric.POSITION);
+    assertThat(position).isLessThan(90);
+    var fetches = lagging.holdKafkaRequests(SOURCE, "fetch");
+    var offsetRequests = lagging.holdKafkaRequests(SOURCE, "listOffsets");
+    lagging.simulation.runFor(outageSeconds * SECOND);
+    Damage.restorePartition(lagging.simulation, 0, position + 1);
+    lagging.produceKeyEvents(1);
+    offsetRequests.releaseItems();
+    lagging.simulation.runFor(SECOND);
+
+    puts.releaseItems();
+    lagging.simulation.runFor(SECOND);
+
+    // The checker of P5 compares this read's complete_through with the new event.
+    assertThat(lagging.readKey(lagging.getLoop(lagging.owner)).result().status())
+        .isEqualTo(ReadResult.Status.ABSENT);
+    fetches.releaseItems();
+    lagging.simulation.runUntil(
+        "the source fails", () -> lagging.getState(SOURCE) == TaskState.FAILED);
   }
 
   /** The checkers permit the absence of only those events that the start names. */

@@ -103,6 +103,18 @@ final class KafkaRecordReader implements RecordReader {
   }
 
   @Override
+  public BatchChecksum getFetchedChecksum() {
+    lock.lock();
+    try {
+      return prefetcher == null
+          ? responseChecksum
+          : responseChecksum.selectLater(prefetcher.getLastChecksum());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
   public BatchChecksum getFirstChecksum() {
     return firstChecksum;
   }

@@ -5,6 +5,7 @@ import dev.braid.connectors.kafka.client.ClientThread;
 import dev.braid.connectors.kafka.client.Futures;
 import dev.braid.connectors.kafka.client.RequestClass;
 import dev.braid.connectors.kafka.client.Retry;
+import dev.braid.core.connector.BatchChecksum;
 import dev.braid.core.connector.InputStall;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -107,6 +108,11 @@ final class Prefetcher {
       startFetching();
     }
     return response;
+  }
+
+  /** Returns the checksum of the last batch that has not been polled, if there is one. */
+  synchronized BatchChecksum getLastChecksum() {
+    return responses.isEmpty() ? BatchChecksum.NONE : responses.getLast().records().lastChecksum();
   }
 
   synchronized @Nullable InputStall findStall() {

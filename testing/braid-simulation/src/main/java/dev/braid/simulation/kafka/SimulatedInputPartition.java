@@ -173,6 +173,13 @@ final class SimulatedInputPartition implements InputPartition {
     }
 
     @Override
+    public BatchChecksum getFetchedChecksum() {
+      return batches.stream()
+          .map(Response::checksum)
+          .reduce(polledChecksum, BatchChecksum::selectLater);
+    }
+
+    @Override
     public BatchChecksum getFirstChecksum() {
       return firstChecksum;
     }
