@@ -378,7 +378,12 @@ public record SeedRun(
       schedule.stopResumingJob();
       leaks.deleteJob();
     }
-    context.coverage().countPath(hasConverged ? "run converged" : "run stopped by corruption");
+    if (hasConverged) {
+      context.coverage().countPath("run converged");
+    } else {
+      schedule.stopResumingJob();
+      SuccessionOperator.runUntilSuccessorConverges(simulation, workload);
+    }
     context
         .coverage()
         .countPath("split key", simulation.getCheckers().getNeverWrong().countSplitKeys());

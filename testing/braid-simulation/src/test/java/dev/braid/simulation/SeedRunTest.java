@@ -31,6 +31,7 @@ class SeedRunTest {
           "REBUILD of AGGREGATE after STATE_LOST",
           "REBUILD of SINK after TOPIC_CHANGED",
           "repair refused",
+          "run converged as a successor",
           "restart during a skip",
           "SKIP_GAP of SOURCE after DELETED",
           "SKIP_GAP of SOURCE after TOPIC_CHANGED",

@@ -93,6 +93,11 @@ public final class ExactlyOnceChecker {
     partitionsWithLoss.set(partition);
   }
 
+  /** Declares that this job starts from the state of the job of {@code original}. */
+  public void inheritLostRejections(ExactlyOnceChecker original) {
+    partitionsWithLoss.or(original.partitionsWithLoss);
+  }
+
   /** Makes {@link #findOmission} ignore the reads so far. */
   public void forgetReads() {
     lastReadRows.clear();

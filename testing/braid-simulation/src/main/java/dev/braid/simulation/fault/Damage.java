@@ -2,8 +2,10 @@ package dev.braid.simulation.fault;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
+import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
+import dev.braid.core.routing.KeyRouter;
 import dev.braid.simulation.BackupOperator;
 import dev.braid.simulation.Simulation;
 import dev.braid.simulation.kafka.InputLog;
@@ -155,7 +157,9 @@ public enum Damage {
     }
     TaskId task = random.chooseElement(tasks);
     // No repair restores expired windows.
-    if (random.nextBoolean() && !(isLossless() && simulation.getTopology().sealsWindows(task))) {
+    JobTopology job = simulation.getTopology();
+    boolean holdsExpiry = job.sealsWindows(task) || new KeyRouter(job).mayHaveSplitExpiry(task);
+    if (random.nextBoolean() && !(isLossless() && holdsExpiry)) {
       loseStateAndBackup(simulation, task, random.nextBoolean());
     } else {
       loseState(simulation, task, random.nextBoolean());
