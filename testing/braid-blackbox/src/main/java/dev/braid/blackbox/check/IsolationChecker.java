@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 
 /**
  * P3: an event off the failed paths reaches the topic and every healthy worker's reader within 2 s
- * of the median without faults. While no task has failed, {@code complete_through} is current.
+ * of the median without faults. While no task has failed, {@code complete_through} is current. The
+ * same limit applies to the pause of a planned move.
  */
 final class IsolationChecker {
   private static final long LIMIT_MICROS = 2_000_000;
@@ -134,7 +135,8 @@ final class IsolationChecker {
       freshness.addDelay(
           isOnPath ? windowsOnPath : activeWindows, isOnPath, isTopic, delay.micros());
     }
-    if (!isOnPath && delay.micros() > LIMIT_MICROS) {
+    if (delay.micros() > LIMIT_MICROS
+        && windowsOnPath.stream().allMatch(window -> window.fault().isPlannedMove())) {
       longDelays.add(delay);
     }
   }

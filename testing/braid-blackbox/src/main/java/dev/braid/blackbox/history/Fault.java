@@ -1,5 +1,6 @@
 package dev.braid.blackbox.history;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 
 /**
@@ -20,6 +21,8 @@ public record Fault(
     boolean global,
     boolean kafka,
     long clockSkewMs) {
+  private static final String PLANNED_MOVE_PREFIX = "planned move of ";
+
   public Fault {
     if (name == null || startMs <= 0 || endMs < startMs) {
       throw new IllegalArgumentException(
@@ -39,5 +42,15 @@ public record Fault(
       List<String> tasks,
       boolean global) {
     this(name, startMs, endMs, workers, tasks, global, false, 0);
+  }
+
+  /** Returns the entry for a move that Braid has planned. It excuses new epochs, but no delay. */
+  public static Fault ofPlannedMove(long startMs, long endMs, List<String> tasks) {
+    return new Fault(PLANNED_MOVE_PREFIX + tasks, startMs, endMs, List.of(), tasks, false);
+  }
+
+  @JsonIgnore
+  public boolean isPlannedMove() {
+    return name.startsWith(PLANNED_MOVE_PREFIX);
   }
 }

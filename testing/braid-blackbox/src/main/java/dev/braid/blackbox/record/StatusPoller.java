@@ -52,13 +52,8 @@ final class StatusPoller {
     if (!movedTasks.isEmpty()) {
       // started_at is on a coordinator's clock, so the time between two polls stands for it.
       history.appendEntry(
-          new Fault(
-              "planned move of " + movedTasks,
-              previousStartMillis - NOTICE_MILLIS,
-              RecorderClock.getMillis(),
-              List.of(),
-              movedTasks,
-              false));
+          Fault.ofPlannedMove(
+              previousStartMillis - NOTICE_MILLIS, RecorderClock.getMillis(), movedTasks));
     }
     previousStartMillis = startMillis;
   }

@@ -111,6 +111,10 @@ final class HistoryFixture {
     faults.add(new Fault("fault", startSeconds * 1000L, endSeconds * 1000L, workers, tasks, false));
   }
 
+  void addPlannedMove(int startSeconds, int endSeconds, String task) {
+    faults.add(Fault.ofPlannedMove(startSeconds * 1000L, endSeconds * 1000L, List.of(task)));
+  }
+
   void addKafkaFault(int startSeconds, int endSeconds) {
     faults.add(
         new Fault(

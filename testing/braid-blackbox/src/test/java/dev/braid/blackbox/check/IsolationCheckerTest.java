@@ -45,6 +45,15 @@ class IsolationCheckerTest {
   }
 
   @Test
+  void findsALongPauseOfAPlannedMove() {
+    history.removeRow(Kind.POLL, 2);
+    history.addRow(Kind.POLL, 23, "0-2");
+    history.setRestart("owner", 20);
+    history.addPlannedMove(19, 23, "owner");
+    assertThat(history.findViolatedRules()).containsExactly(LATE_READ);
+  }
+
+  @Test
   void acceptsADelayByTheWorkerOfTheOwner() {
     history.removeRow(Kind.POLL, 2);
     history.addRow(Kind.POLL, 23, "0-2");
