@@ -77,3 +77,4 @@ Random truncations used to remove a checkpointed record or nothing, which hid al
 It counts as the path "run ended by a lower row after an unrecorded input loss", and not as a violation, only if its key has lost events in a truncation that the source's newest checkpoint does not cover, that source has restarted, and
 it has not failed. No running task may have evidence either (`LossEvidence`): a receiver's checkpoint, a row that an owner has published in its current epoch, or a row in a result topic.
 Before that condition, one of the 1,500 seeds from -1500 ended that way, after all nodes had crashed.
+Since the coordinators keep [sent positions](../sent-positions.md), none of 2,500 damage seeds needed that excuse, so it is deleted. Any lower row now fails its seed.

@@ -2,7 +2,6 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
 
-import dev.braid.simulation.checker.UnrecordedLosses;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.FailoverSchedule;
 import dev.braid.simulation.fault.FaultSchedule;
@@ -140,11 +139,7 @@ public record SeedRun(
             seed >= FIRST_OVERLAP_SEED && seed < FIRST_RESCALE_SEED);
       }
     } catch (Violation found) {
-      if (UnrecordedLosses.isCauseOf(found)) {
-        context.coverage().countPath("run ended by a lower row after an unrecorded input loss");
-      } else {
-        fatalViolation = found;
-      }
+      fatalViolation = found;
     }
     return new SeedRun(
         seed,

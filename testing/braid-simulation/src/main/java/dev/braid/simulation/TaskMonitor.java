@@ -36,6 +36,7 @@ import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.state.RestoredCheckpoint;
 import dev.braid.state.StoreSpecification;
 import dev.braid.state.store.LostSegmentException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,11 @@ public final class TaskMonitor implements TaskObserver {
           TaskMetric.CHECKPOINTS,
           TaskMetric.EXPIRED_EVENTS,
           TaskMetric.SPILLED_EDGES);
+
+  /** A repair can reopen an aggregate switch, which lowers the count of update steps. */
+  private static final Comparator<JobTopology> STEP_ORDER =
+      Comparator.<JobTopology>comparingLong(job -> job.repairs().countChanges())
+          .thenComparingLong(TaskMonitor::countUpdateSteps);
 
   private record Epoch(TaskId task, int number) {}
 
@@ -130,16 +136,15 @@ public final class TaskMonitor implements TaskObserver {
   @Override
   public void handleAssignment(WorkerLoop loop, HostAssignment assignment) {
     for (JobPlacement job : assignment.jobs()) {
-      if (topology != null && countUpdateSteps(job.getTopology()) < countUpdateSteps(topology)) {
+      if (topology != null && STEP_ORDER.compare(job.getTopology(), topology) < 0) {
         continue;
       }
       if (topology == null
-          || countUpdateSteps(job.getTopology()) > countUpdateSteps(topology)
+          || STEP_ORDER.compare(job.getTopology(), topology) > 0
           || (topology.awaitsStart() && !job.getTopology().awaitsStart())
           || countSwitchChanges(job.getTopology()) > countSwitchChanges(topology)
           || measureRescales(job.getTopology()) > measureRescales(topology)
-          || job.getTopology().countTasks() > topology.countTasks()
-          || job.getTopology().repairs().countChanges() > topology.repairs().countChanges()) {
+          || job.getTopology().countTasks() > topology.countTasks()) {
         topology = job.getTopology();
         simulation.getProducer().applySwitches(topology.ruleSwitches());
         simulation.getCheckers().recordTopology(topology);

@@ -2,6 +2,7 @@ package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.job.TaskId;
@@ -55,6 +56,24 @@ class PartialFailureScheduleTest {
     faults.cutFromBroker(Cut.of(List.of(machine), FAULT_NANOS), taskName);
 
     assertTasksLeave(List.of(machine), 5 * SECOND);
+  }
+
+  @Test
+  void sourceLeavesTheOnlyClientOfItsPartitionsBroker() {
+    String machine = job.getMachine(ScriptedJob.SOURCE);
+    String taskName = job.simulation.getTopology().getTaskName(ScriptedJob.SOURCE);
+
+    faults.cutFromBroker(Cut.of(List.of(machine), FAULT_NANOS), taskName);
+
+    expectFailure(
+        "No task moves if too many workers are impaired",
+        "the source keeps its worker",
+        () -> {
+          job.runWithLoad(5 * SECOND);
+          assertThat(job.getMachine(ScriptedJob.SOURCE))
+              .withFailMessage("the source keeps its worker")
+              .isNotEqualTo(machine);
+        });
   }
 
   @Test

@@ -4,7 +4,6 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.base.runtime.Diagnosis;
-import dev.braid.core.channel.MessageType;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.StartLoss;
@@ -12,7 +11,6 @@ import dev.braid.core.job.TaskId;
 import dev.braid.simulation.fault.RepairOperator;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
 /** The ends of a schedule that loses input or state, with an operator who accepts every loss. */
 final class RepairOutcomes {
@@ -73,30 +71,10 @@ final class RepairOutcomes {
     return tryRepair(job) ? job : JobSuccession.startWithLoss(job);
   }
 
-  /**
-   * Runs until the sink has found a loss that no task remembers, and checks the reads of {@code
-   * job.owner} for the 10 s that it waits for a sink. It drops the other owners' replies, whose
-   * known issue {@code TruncationScheduleTest.noReadOmitsAKeyThatOnlyTheResultTopicHas} shows.
-   */
+  /** Runs until the sink has found a loss that no task remembers. All reads are checked. */
   static void runUntilSinkFindsLoss(ScriptedJob job) {
-    var replies =
-        job.holdPackets(
-            MessageType.READ_REPLY,
-            job.simulation.getTopology().listTasks().stream()
-                .filter(task -> !task.equals(job.owner))
-                .toList());
-    BooleanSupplier hasSinkFailed = () -> job.getState(job.sink) == TaskState.FAILED;
-    long timeoutNanos = job.getNanos() + 10 * SECOND;
-    job.simulation.runUntil(
-        "the sink fails or the owner's wait ends",
-        () -> hasSinkFailed.getAsBoolean() || job.getNanos() >= timeoutNanos);
-    var lateReplies =
-        job.holdPackets(
-            MessageType.READ_REPLY, hasSinkFailed.getAsBoolean() ? List.of() : List.of(job.owner));
-    job.simulation.runUntil("the sink fails", hasSinkFailed);
+    job.simulation.runUntil("the sink fails", () -> job.getState(job.sink) == TaskState.FAILED);
     job.simulation.runFor(SECOND);
-    replies.dropItems();
-    lateReplies.dropItems();
   }
 
   private static boolean tryRepair(ScriptedJob job) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a repair preserves. Random seeds check that it loses no more than was accepted. */
 class RepairScheduleTest {
@@ -130,14 +131,31 @@ class RepairScheduleTest {
     Damage.loseState(job.simulation, task, true);
     job.simulation.runFor(5 * SECOND);
 
-    assertThat(job.getState(task).isPublishing()).isFalse();
-
+    // The task has no backup, so only its source can tell whether Kafka has all that it needs.
+    assertThat(job.getState(task)).isEqualTo(TaskState.CATCHING_UP);
+    assertThat(RepairOutcomes.getDiagnosis(job, ScriptedJob.SOURCE).kind())
+        .isEqualTo(Diagnosis.Kind.STATE_LOST);
     backup.forEach(job.simulation.getBucket()::putObject);
     job.restartTasks(task);
     job.simulation.runFor(2 * SECOND);
     startRepairing(true);
     job.readUntilKeyIsCurrent();
     job.assertConverges();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AGGREGATE", "PARTIAL"})
+  void taskThatIsDeletedWhileItsSourceHasNoStateNeedsANewJob(TaskKind kind) {
+    TaskId task = kind == TaskKind.PARTIAL ? job.partials.get(0) : job.owner;
+    splitKeyAndCheckpoint();
+    job.getInputLog().deleteRecordsBefore(job.getInputLog().getEndOffset() - 3);
+    loseState(ScriptedJob.SOURCE, false);
+    Damage.loseState(job.simulation, task, true);
+    job.simulation.runFor(5 * SECOND);
+
+    RepairOutcomes.assertRefused(job, ScriptedJob.SOURCE, Diagnosis.Kind.DELETED);
+    assertThat(job.getState(task)).isEqualTo(TaskState.CATCHING_UP);
+    RepairOutcomes.assertNewJobIsExact(job, Diagnosis.Kind.DELETED);
   }
 
   @Test

@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R16: the steps of a rescale, with faults and other operations between them. */
@@ -74,6 +75,21 @@ class RescaleScheduleTest {
 
     job.assertConverges();
     assertThat(job.simulation.getCheckers().getNeverWrong().countSplitKeys()).isPositive();
+  }
+
+  /** The checker is not told of this restart. A source's would coincide with the rescale's own. */
+  @ParameterizedTest
+  @EnumSource(names = {"PARTIAL", "AGGREGATE", "SINK"})
+  void furtherRestartDuringARescaleViolatesLocalRecovery(TaskKind kind) {
+    startJob(options -> {});
+    TaskId task = new TaskId(kind, 0, 0);
+    int jobId = job.simulation.getTopology().id();
+    script.beginRescale(4);
+
+    job.getLoop(task).callHost(host -> host.restartTask(jobId, task, 0));
+
+    assertThatThrownBy(script::runWithLoadUntilComplete)
+        .hasMessageStartingWith("LocalRecoveryChecker");
   }
 
   @Test
@@ -550,6 +566,8 @@ class RescaleScheduleTest {
   }
 
   private void resumeJob() {
+    // A resumption gives every task a new epoch.
+    job.simulation.getCheckers().getScope().removeBound();
     JobTopology stored = script.getStoredTopology();
     JobSuccession.<JobTopology>runOperation(
         job, (coordinator, callback) -> coordinator.getCommands().resumeJob(stored, callback));

@@ -14,7 +14,6 @@ record RescaleScript(ScriptedJob job) {
 
   /** Returns once the start is stored, or throws its refusal. */
   void beginRescale(int aggregateCount) {
-    job.simulation.getCheckers().getScope().removeBound();
     JobTopology topology = job.simulation.getTopology();
     JobSuccession.<JobTopology>runOperation(
         job,

@@ -5,6 +5,7 @@ import dev.braid.core.host.TaskAssignment;
 import dev.braid.core.host.TaskReport;
 import dev.braid.core.host.TaskState;
 import dev.braid.core.job.JobTopology;
+import dev.braid.core.job.Rescale;
 import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskKind;
 import dev.braid.simulation.cluster.WorkerLoop;
@@ -17,15 +18,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * P4: a task's store requests stay in its own prefixes, and no task outside the {@link FaultScope}
  * gets a new epoch, except one for each planned move. An added sink permits one move of each owner.
+ * A rescale permits one restart of each sender, and those of its splits.
  */
 public final class LocalRecoveryChecker {
+  private record RescaledTask(TaskId task, int parentCount) {}
+
   private final FaultScope scope;
+  private final Map<RescaledTask, Integer> rescaleHandoverEpochs = new HashMap<>();
+  private final Map<RescaledTask, Integer> sinkRestartCounts = new HashMap<>();
   private final Map<TaskId, Integer> epochs = new HashMap<>();
   private final Map<TaskId, Integer> handedOverEpochs = new HashMap<>();
   private final Map<TaskId, TaskReport> lastReports = new HashMap<>();
@@ -57,7 +64,7 @@ public final class LocalRecoveryChecker {
       boolean isSinkHandover =
           hasAddedSink(topology, task.task()) && scope.startSinkHandover(task.task(), task.epoch());
       if (!isSinkHandover
-          && topology.parallelism().rescale() == null
+          && !startRescaleHandover(topology, task)
           && !scope.permitsMoveFrom(loop.getWorker().getMachine())) {
         throw new Violation(
             LocalRecoveryChecker.class,
@@ -73,7 +80,10 @@ public final class LocalRecoveryChecker {
     if (hasMoved) {
       scope.recordMoveTarget(task.task(), loop.getWorker().getMachine());
     }
-    if (task.epoch() > previousEpoch && !hasMoved && !scope.includesTask(task.task())) {
+    if (task.epoch() > previousEpoch
+        && !followsSplit(topology, task)
+        && !hasMoved
+        && !scope.includesTask(task.task())) {
       throw new Violation(
           LocalRecoveryChecker.class,
           topology.getTaskName(task.task()) + " was not hit, but has epoch " + task.epoch());
@@ -157,6 +167,40 @@ public final class LocalRecoveryChecker {
       throw new Violation(
           LocalRecoveryChecker.class, "the copy to " + store.prefix() + " sends " + request);
     }
+  }
+
+  /** A rescale stops one epoch of each source, each partial task and each parent. */
+  private boolean startRescaleHandover(JobTopology topology, TaskAssignment task) {
+    Rescale rescale = topology.parallelism().rescale();
+    return rescale != null
+        && task.task().kind() != TaskKind.SINK
+        && rescaleHandoverEpochs.computeIfAbsent(
+                new RescaledTask(task.task(), rescale.parentCount()), unused -> task.epoch())
+            == task.epoch();
+  }
+
+  /**
+   * Returns whether a split explains the new epoch of {@code task}. It is a child's first one, or a
+   * sink's first one since a further parent of its view was split.
+   */
+  private boolean followsSplit(JobTopology topology, TaskAssignment task) {
+    Rescale rescale = topology.parallelism().rescale();
+    if (rescale == null) {
+      return false;
+    }
+    if (task.task().kind() != TaskKind.SINK) {
+      return task.task().kind() == TaskKind.AGGREGATE
+          && task.epoch() == rescale.getFirstChildEpoch(task.task());
+    }
+    int view = topology.plan().sinks().get(task.task().stage()).view();
+    long splitCount =
+        IntStream.range(0, rescale.parentCount())
+            .filter(parent -> rescale.isSplit(new TaskId(TaskKind.AGGREGATE, view, parent)))
+            .count();
+    int restartCount = task.epoch() - epochs.getOrDefault(task.task(), task.epoch());
+    return sinkRestartCounts.merge(
+            new RescaledTask(task.task(), rescale.parentCount()), restartCount, Integer::sum)
+        <= splitCount;
   }
 
   private static boolean hasAddedSink(JobTopology topology, TaskId task) {

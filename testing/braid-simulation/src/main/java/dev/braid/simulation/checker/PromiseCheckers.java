@@ -23,7 +23,6 @@ public final class PromiseCheckers {
   private final TaskFailureChecker taskFailure = new TaskFailureChecker();
   private final FinalCheckpointChecker finalCheckpoint = new FinalCheckpointChecker();
   private final FencingChecker fencing = new FencingChecker();
-  private final UnrecordedLosses unrecordedLosses = new UnrecordedLosses();
   private final DelayBounds delayBounds;
   private final RevocationChecker revocation;
   private @Nullable IsolationChecker isolation;
@@ -76,11 +75,7 @@ public final class PromiseCheckers {
 
   public void checkObservation(Observation observation) {
     context.trace().recordDetail("client", observation.row().version(), observation::toString);
-    if (unrecordedLosses.affectsKey(observation.key())) {
-      UnrecordedLosses.relabelViolation(() -> erasure.checkObservation(observation));
-    } else {
-      erasure.checkObservation(observation);
-    }
+    erasure.checkObservation(observation);
     if (observation.row().isErased()) {
       neverWrong.recordExpiry(observation.key());
       return;
@@ -96,13 +91,8 @@ public final class PromiseCheckers {
       return;
     }
 
-    if (unrecordedLosses.affectsKey(observation.key())) {
-      UnrecordedLosses.relabelViolation(() -> forwardOnly.checkObservation(observation));
-      neverWrong.checkObservation(observation);
-    } else {
-      neverWrong.checkObservation(observation);
-      forwardOnly.checkObservation(observation);
-    }
+    neverWrong.checkObservation(observation);
+    forwardOnly.checkObservation(observation);
     if (erasure.isErased(observation.key())) {
       // This row was delayed past the erasure.
       neverWrong.recordExpiry(observation.key());
@@ -140,10 +130,6 @@ public final class PromiseCheckers {
 
   public DroppedStages getDroppedStages() {
     return droppedStages;
-  }
-
-  public UnrecordedLosses getUnrecordedLosses() {
-    return unrecordedLosses;
   }
 
   public DelayBounds getDelayBounds() {

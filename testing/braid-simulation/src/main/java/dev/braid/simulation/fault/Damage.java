@@ -58,10 +58,7 @@ public enum Damage {
       case MAKE_RECORDS_UNREADABLE ->
           log.makeUnreadable(
               offset, (int) Math.min(log.getEndOffset(), offset + 1L + random.nextInt(20)));
-      case TRUNCATE_PARTITION -> {
-        LossEvidence.declareTruncation(simulation, partition, offset);
-        truncatePartition(simulation, partition, offset);
-      }
+      case TRUNCATE_PARTITION -> truncatePartition(simulation, partition, offset);
       case RECREATE_INPUT_TOPIC -> {
         IntStream.range(0, logs.size()).forEach(index -> markLostEvents(simulation, index, 0));
         simulation.getKafka().recreateInputTopic();
@@ -110,7 +107,6 @@ public enum Damage {
           if (random.nextBoolean() && simulation.getTasks().findInstance(source) != null) {
             simulation.getFaults().restartTask(source, random.nextLong(2 * SECOND));
           }
-          LossEvidence.declareTruncation(simulation, partition, copyEndOffset);
           restorePartition(simulation, partition, copyEndOffset);
         };
     simulation.getContext().scheduler().schedule(random.nextLong(2 * SECOND), restore);
