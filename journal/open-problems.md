@@ -38,8 +38,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 ## Jobs and clusters
 
 - By the code, a job's topic checks wait for [its own sinks in another Kafka cluster](bugs/periodic-requests-wait-for-other-jobs-kafka.md) that is unreachable.
-- `braid restart` waits for its timeout behind a failed source (`BraidTest`). No fix was tried: the list of tasks does not say whether a task needs that
-  source, or whether the source still serves replays.
 - A task that ends its worker without a report is never failed: an exit from native code, the kernel's OOM killer, or a leak that is slower than the other
   tasks' garbage ([tasks that kill workers](tasks-that-kill-workers.md)).
 - A running cluster of an earlier release cannot answer a challenge. A second cluster that cannot connect to it runs no task, but leaves it a state that it [cannot read](bugs/second-cluster-displaces-earlier-release.md#the-fence).

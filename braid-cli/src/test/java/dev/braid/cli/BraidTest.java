@@ -3,7 +3,6 @@ package dev.braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cli.client.FakeNode;
-import dev.braid.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -184,20 +183,17 @@ class BraidTest {
   @Test
   void restartReportsAFailedSourceWithoutWaitingForItsTimeout() {
     node.addResponse(202, "{'task':'aggregate-totals-0','epoch':1}");
-    for (int index = 0; index < 200; index++) {
+    for (int index = 0; index < 1000; index++) {
       node.addResponse(
           200,
           "{'tasks':[{'id':'source-0','kind':'source','epoch':1,'state':'failed'},"
               + "{'id':'aggregate-totals-0','kind':'aggregate','epoch':2,'state':'catching_up'}]}");
     }
 
-    assertThat(executeBraid("restart job aggregate-totals-0 --timeout 1s --url " + node.getUrl()))
+    assertThat(executeBraid("restart job aggregate-totals-0 --timeout 1h --url " + node.getUrl()))
         .isOne();
 
-    ExpectedFailure.expectFailure(
-        "`braid restart` waits for its timeout behind a failed source",
-        "its state is catching_up in epoch 2",
-        () -> assertThat(errors.toString()).contains("source-0"));
+    assertThat(errors.toString()).contains("these sources have failed: source-0");
   }
 
   @Test

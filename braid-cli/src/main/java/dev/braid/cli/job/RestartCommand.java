@@ -8,6 +8,7 @@ import dev.braid.cli.client.TaskInfo;
 import dev.braid.cli.cluster.ClientOptions;
 import dev.braid.cli.output.OutputOptions;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +19,9 @@ import picocli.CommandLine.Parameters;
     name = "restart",
     description = "Discards one task's memory, as a crash would, and returns when it runs again.")
 public final class RestartCommand implements Runnable {
+  /** A failed source may still serve the task's replay, which takes less than this. */
+  private static final Duration FAILED_SOURCE_TIMEOUT = Duration.ofSeconds(10);
+
   @Parameters(index = "0", paramLabel = "JOB")
   private String job;
 
@@ -54,9 +58,11 @@ public final class RestartCommand implements Runnable {
 
   private TaskInfo waitForRecovery(BraidClient client, int stoppedEpoch) {
     Deadline deadline = new Deadline(hold.plus(timeout));
+    Deadline replayDeadline = new Deadline(FAILED_SOURCE_TIMEOUT);
     while (true) {
+      List<TaskInfo> tasks = client.listTasks(job);
       TaskInfo current =
-          client.listTasks(job).stream()
+          tasks.stream()
               .filter(candidate -> candidate.id().equals(task))
               .findAny()
               .orElseThrow(
@@ -65,11 +71,36 @@ public final class RestartCommand implements Runnable {
       if (isSuccessor && current.isRunning()) {
         return current;
       }
-      if ((isSuccessor && current.state().equals("failed")) || !deadline.waitForRetry()) {
+      List<String> failedSources = isSuccessor ? listFailedSources(current, tasks) : List.of();
+      if (failedSources.isEmpty()) {
+        replayDeadline = new Deadline(FAILED_SOURCE_TIMEOUT);
+      }
+      if ((isSuccessor && current.state().equals("failed"))
+          || replayDeadline.getRemainingTime().isNegative()
+          || !deadline.waitForRetry()) {
         throw new CommandException(
-            "%s has not recovered: its state is %s in epoch %d; see `braid status %s`"
-                .formatted(task, current.state(), current.epoch(), job));
+            "%s has not recovered: its state is %s in epoch %d%s; see `braid status %s`"
+                .formatted(
+                    task,
+                    current.state(),
+                    current.epoch(),
+                    failedSources.isEmpty()
+                        ? ""
+                        : ", and these sources have failed: " + String.join(", ", failedSources),
+                    job));
       }
     }
+  }
+
+  /** Returns the failed sources, if {@code current} has restored its state and waits for input. */
+  private static List<String> listFailedSources(TaskInfo current, List<TaskInfo> tasks) {
+    boolean awaitsSources =
+        List.of("aggregate", "partial").contains(current.kind())
+            && current.state().equals("catching_up");
+    return tasks.stream()
+        .filter(each -> awaitsSources && each.kind().equals("source"))
+        .filter(source -> source.state().equals("failed"))
+        .map(TaskInfo::id)
+        .toList();
   }
 }
