@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.health.ExternalService;
 import dev.braid.core.health.WorkerThread;
+import dev.braid.core.job.TaskKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Known issues in which impaired workers keep their tasks, although healthy workers exist. */
+/** Known issues in which impaired workers keep tasks that should leave, or lose others. */
 class ImpairedWorkerTest extends PartialFailureFixture {
   private static final String MANY_WORKERS_ISSUE = "No task moves if too many workers are impaired";
 
@@ -60,6 +61,33 @@ class ImpairedWorkerTest extends PartialFailureFixture {
 
     expectTasksToStay(
         "A lossy or starved worker keeps its tasks for several seconds", List.of(worker));
+  }
+
+  @Test
+  void ownersStayOnAWorkerWithoutKafka() {
+    TestWorker worker =
+        workers.stream()
+            .filter(each -> countTasks(each, TaskKind.SOURCE) > 0)
+            .findFirst()
+            .orElseThrow();
+    long ownerCount = countTasks(worker, TaskKind.AGGREGATE);
+    assertThat(ownerCount).isPositive();
+    worker.prober.unreachableServices.add(ExternalService.Kind.KAFKA);
+
+    cluster.runFor(20_000);
+
+    assertThat(countTasks(worker, TaskKind.SOURCE)).isZero();
+    expectFailure(
+        "A worker without Kafka also loses the tasks that need none",
+        "remaining owners",
+        () ->
+            assertThat(countTasks(worker, TaskKind.AGGREGATE))
+                .as("remaining owners")
+                .isEqualTo(ownerCount));
+  }
+
+  private static long countTasks(TestWorker worker, TaskKind kind) {
+    return worker.epochs.stream().filter(epoch -> epoch.assignment.task().kind() == kind).count();
   }
 
   private static void expectTasksToStay(String knownIssue, List<TestWorker> group) {

@@ -3,6 +3,7 @@ package dev.braid.simulation;
 import static dev.braid.simulation.ScriptedJob.SOURCE;
 import static dev.braid.simulation.runtime.Scheduler.MILLISECOND;
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
@@ -98,6 +99,25 @@ class VersionCheckScheduleTest {
 
     assertThat(job.readKey(job.getLoop(job.owner)).row().version()).isEqualTo(5);
     assertThat(job.getState(job.sink)).isNotEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void laterRecoveryDoesNotWaitAgainForASinkThatIsDown() {
+    job.produceKeyEvents(5);
+    job.simulation.runFor(3 * SECOND);
+    job.faults.restartTask(job.sink, 60 * SECOND);
+    restartAfterElection(SOURCE, job.owner);
+    job.simulation.runFor(15 * SECOND);
+
+    job.restartTasks(job.owner);
+    long startNanos = job.getNanos();
+    job.readUntilKeyIsCurrent();
+
+    long waitNanos = job.getNanos() - startNanos;
+    expectFailure(
+        "Recoveries repeat a version check while a sink or owner is down",
+        "time until the first read",
+        () -> assertThat(waitNanos).as("time until the first read").isLessThan(SECOND));
   }
 
   /** Each scan takes 250 ms, so the whole check outlasts the timeout of 1 s. */
