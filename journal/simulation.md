@@ -270,7 +270,7 @@ The goal was 100,000. A seed takes about 0.6 s of CPU time, and the cores were s
 | 900100014, 900100371, 900100961, and five more Avro seeds | P3 | In these three, a source first needs a schema during an outage of the store. The other five were not examined. |
 | 1000100136, 1000100428 | A delay over 5 s, and a healthy worker's revocation | Flapping cuts, by inference. |
 | 50042892 | A key is unavailable although its owner has not failed. | Not examined. |
-| -4999610, 50019528, 50028812, 400101249, 50039702 | No convergence within 60 s | Each passes with five times the timeout, which was tried only for this diagnosis. The first has 1 byte of credit. In the next two, backups wait for a budget of 20 KiB/s, which `RateLimiter` grants without a queue. |
+| -4999610, 50019528, 50028812, 400101249, 50039702 | No convergence within 60 s | Each passes with five times the timeout, which was tried only for this diagnosis. The first has 1 byte of credit. In the next two, backups wait for a budget of 20 KiB/s, which `RateLimiter` grants without a queue. That is [fixed](bugs/backup-starves-in-small-budget.md). |
 | 400100072, 400100402, 800100747, and nine more | `MemoryChecker` | The first two have [the smallest frames or segments](bugs/smallest-limits-exceed-simulation-checks.md). In the third, simulated reads bypass the reservation of HTTP requests. The others were not examined, and the worst held 1.6 times its limit. |
 
 The first two rows were fixed later: [a missing batch](bugs/missing-batch-releases-its-cursor.md), and [the skip](bugs/skip-starts-after-replaced-records.md).

@@ -68,7 +68,11 @@ public final class DownloadPacer {
         && lastSample.compareAndSet(previous, null)) {
       lastSample.set(adjustRate(previous, nowNanos));
     }
-    return nowNanos >= pauseEndNanos && limiter.tryAcquireUnits(nowNanos, 0, BURST_NANOS);
+    return !isPaused(nowNanos) && limiter.tryAcquireUnits(nowNanos, 0, BURST_NANOS);
+  }
+
+  boolean isPaused(long nowNanos) {
+    return nowNanos < pauseEndNanos;
   }
 
   void recordStart(long nowNanos, int byteCount) {

@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One store's segments that wait to be downloaded. A download starts when the window and the byte
@@ -18,7 +19,10 @@ import java.util.function.Consumer;
  * DownloadPacer}.
  */
 final class DownloadQueue {
-  /** Paced downloads rank behind all others, which would otherwise wait for the pacer too. */
+  /**
+   * Paced downloads rank behind those that active keys wait for, which would otherwise wait for the
+   * pacer too. Backups rank behind paced restores, even if they are not paced.
+   */
   private static final int FIRST_PACED_RANK = Long.SIZE + 1;
 
   static final int RANK_COUNT = 2 * FIRST_PACED_RANK;
@@ -36,6 +40,12 @@ final class DownloadQueue {
 
   private static final long RECENT_RUN_BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * The budget has no queue. A store's burst grows by this fraction of the time that it has waited,
+   * so it goes before a store that polls more often or at a better moment.
+   */
+  private static final int WAIT_BURST_DIVISOR = 8;
+
   private final StoreContext context;
   private final AtomicIntegerArray waitingStoreCounts;
   private final PriorityQueue<Download> queue =
@@ -43,6 +53,7 @@ final class DownloadQueue {
   private final Queue<Download> urgentCopies = new ArrayDeque<>(0);
   private int announcedRank = NO_RANK;
   private boolean isRestoreAwaited;
+  private long budgetWaitStartNanos = Clock.NEVER;
 
   private record Download(
       long position,
@@ -105,12 +116,13 @@ final class DownloadQueue {
         announceRank(NO_RANK);
         return nowNanos + FetchSlots.POLL_NANOS;
       }
-      DownloadPacer pacer = isBulk(download) ? context.resources.getDownloadPacer() : null;
+      DownloadPacer pacer = findPacer(download, nowNanos);
       int rank = Long.SIZE - Long.numberOfLeadingZeros(download.position());
-      announceRank(pacer == null ? rank : FIRST_PACED_RANK + rank);
+      boolean ranksLast = pacer != null || download.position() >= PRELOAD_POSITION;
+      announceRank(ranksLast ? FIRST_PACED_RANK + rank : rank);
 
       Lane lane = download.isInRecentRun() ? Lane.RECENT_DOWNLOAD : Lane.DOWNLOAD;
-      if (isLowerRankWaiting()
+      if (isLowerRankWaiting(pacer != null, nowNanos)
           || (pacer != null && !pacer.canStartDownload(nowNanos))
           || !tryAcquireBudget(download, lane, nowNanos)) {
         return nowNanos + FetchSlots.POLL_NANOS;
@@ -128,6 +140,14 @@ final class DownloadQueue {
     announceRank(NO_RANK);
   }
 
+  /** A download that a backlog of changed rows waits for observes only the pacer's pause. */
+  private @Nullable DownloadPacer findPacer(Download download, long nowNanos) {
+    DownloadPacer pacer = isBulk(download) ? context.resources.getDownloadPacer() : null;
+    boolean isAwaited =
+        download.position() < PRELOAD_POSITION && context.slots.hasUnpublishedBacklog(nowNanos);
+    return pacer != null && isAwaited && !pacer.isPaused(nowNanos) ? null : pacer;
+  }
+
   /** Lookups wait for a short download, and a backup must keep up with its task's uploads. */
   private boolean isBulk(Download download) {
     if (download.position() >= PRELOAD_POSITION) {
@@ -137,10 +157,21 @@ final class DownloadQueue {
   }
 
   private boolean tryAcquireBudget(Download download, Lane lane, long nowNanos) {
-    return context.resources.fetchWindow.hasRoom(lane, nowNanos)
-        && (!download.isBudgeted()
-            || context.resources.restoreBytes.tryAcquireUnits(
-                nowNanos, download.dataBytes(), getBurstNanos(download)));
+    if (!context.resources.fetchWindow.hasRoom(lane, nowNanos)) {
+      return false;
+    }
+    if (!download.isBudgeted()) {
+      return true;
+    }
+    budgetWaitStartNanos = Math.min(budgetWaitStartNanos, nowNanos);
+    long burstNanos =
+        Math.max(
+            getBurstNanos(download),
+            BURST_NANOS + (nowNanos - budgetWaitStartNanos) / WAIT_BURST_DIVISOR);
+    boolean isAcquired =
+        context.resources.restoreBytes.tryAcquireUnits(nowNanos, download.dataBytes(), burstNanos);
+    budgetWaitStartNanos = isAcquired ? Clock.NEVER : budgetWaitStartNanos;
+    return isAcquired;
   }
 
   private void startDownload(Download download, Lane lane) {
@@ -159,8 +190,15 @@ final class DownloadQueue {
     return download.isSmall() ? Long.MAX_VALUE : RECENT_RUN_BURST_NANOS;
   }
 
-  private boolean isLowerRankWaiting() {
-    for (int rank = 0; rank < announcedRank; rank++) {
+  /** A download that is not paced may use the store while the paced ones wait for the pacer. */
+  private boolean isLowerRankWaiting(boolean isPaced, long nowNanos) {
+    DownloadPacer pacer = context.resources.getDownloadPacer();
+    boolean passesPacedRanks =
+        !isPaced
+            && announcedRank > FIRST_PACED_RANK
+            && pacer != null
+            && !pacer.canStartDownload(nowNanos);
+    for (int rank = 0; rank < (passesPacedRanks ? FIRST_PACED_RANK : announcedRank); rank++) {
       if (waitingStoreCounts.get(rank) > 0) {
         return true;
       }

@@ -105,7 +105,8 @@ final class FetchSlots {
     slots.clear();
   }
 
-  private boolean hasUnpublishedBacklog(long nowNanos) {
+  /** Returns whether changed rows wait for the download, because they are too many for lookups. */
+  boolean hasUnpublishedBacklog(long nowNanos) {
     return unpublishedDebtEndNanos - nowNanos > UNPUBLISHED_BURST_NANOS;
   }
 

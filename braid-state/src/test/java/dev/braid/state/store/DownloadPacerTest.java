@@ -120,6 +120,26 @@ class DownloadPacerTest {
   }
 
   @Test
+  void downloadThatABacklogOfChangedRowsWaitsForObservesOnlyThePause() {
+    pressure = 5;
+    pacer.pauseUntil(loop.getNanos() + SECOND);
+    TestTask task = worker.restoreTask();
+    for (int key = 0; key < 20_000; key++) {
+      int row = task.mergeKey(key);
+      task.store.getLazyTable().pinRow(row);
+      task.store.getLazyTable().loadUnpublishedRow(row, key);
+    }
+    loop.runFor(500 * MILLISECOND);
+    long pendingBytes = task.store.getPendingBytes();
+    assertThat(pendingBytes).isGreaterThan(stateBytes - 3L * SETTINGS.segmentBytes());
+
+    loop.runFor(5 * SECOND);
+
+    assertThat(pendingBytes - task.store.getPendingBytes())
+        .isGreaterThan(30L * MIN_BYTES_PER_SECOND);
+  }
+
+  @Test
   void preloadOfAPlannedMoveIsPaced() {
     pressure = 5;
     StatePreloader preloader =
