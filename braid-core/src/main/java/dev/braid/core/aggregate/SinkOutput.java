@@ -307,6 +307,9 @@ final class SinkOutput implements UnconfirmedRows.Table {
       readyEdges.set(edge, isReady);
     }
     maybeWriteMarksLocally(nowNanos);
+    if (isPublishing && !hasWithheldKeys) {
+      progress.recordPublishing(nowNanos);
+    }
     // Before the barrier, an empty queue does not mean that the topic has every change.
     if (isPublishing || isCurrent) {
       progress.observeEdges(

@@ -3,6 +3,7 @@ package dev.braid.core.aggregate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.braid.base.runtime.Clock;
 import dev.braid.core.connector.ResultPosition;
 import dev.braid.core.edge.RowSender;
 import dev.braid.core.edge.UnconfirmedRows;
@@ -26,6 +27,9 @@ final class SinkProgress {
   private final UnconfirmedRows rows;
   private final BacklogAge[] ages;
 
+  /** Before this time the owner withheld some or all keys, so no sink task is to blame. */
+  private long publishingSinceNanos = Clock.NEVER;
+
   SinkProgress(TaskContext context, int sink, RowSender sender) {
     this.context = context;
     this.sink = sink;
@@ -39,6 +43,10 @@ final class SinkProgress {
     for (BacklogAge age : ages) {
       age.setCompleteThrough(completeThroughMillis);
     }
+  }
+
+  void recordPublishing(long nowNanos) {
+    publishingSinceNanos = Math.min(publishingSinceNanos, nowNanos);
   }
 
   /** While {@code hasUnqueuedRows}, the topic also lacks rows of a fill, or oversized ones. */
@@ -76,7 +84,14 @@ final class SinkProgress {
         .filter(this::hasUnconfirmedRows)
         .boxed()
         .min(Comparator.comparingLong(sender::getProgressNanos))
-        .flatMap(edge -> findStall(edge, nowNanos - sender.getProgressNanos(edge)))
+        .flatMap(
+            edge ->
+                findStall(
+                    edge,
+                    nowNanos
+                        - Math.max(
+                            sender.getProgressNanos(edge),
+                            Math.min(nowNanos, publishingSinceNanos))))
         .ifPresent(statistics.problems()::add);
   }
 

@@ -5,6 +5,7 @@ import static dev.braid.simulation.runtime.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.channel.MessageType;
+import dev.braid.core.host.TaskState;
 import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.job.DeliveryProblem.Cause;
 import dev.braid.core.job.TaskId;
@@ -48,6 +49,42 @@ class DeliveryProblemTest {
         .extracting(DeliveryProblem::cause)
         .contains(Cause.SINK_STALLED);
     growing.assertConverges();
+  }
+
+  @Test
+  void ownerThatIsCatchingUpBlamesNoSink() {
+    job.produceKeyEvents(6 * ScriptedJob.BLOCK_SIZE);
+    job.runWithLoad(SECOND);
+    var packets = holdPacketsOf(ScriptedJob.SOURCE);
+    job.restartTasks(job.owner);
+
+    job.runWithLoad(27 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.CATCHING_UP);
+    assertThat(listProblems(job.owner))
+        .extracting(DeliveryProblem::cause)
+        .doesNotContain(Cause.SINK_STALLED);
+    packets.releaseItems();
+    job.assertConverges();
+  }
+
+  @Test
+  void ownerThatWithholdsASplitKeyBlamesNoSink() {
+    var checkpoints = job.holdStoreRequests(job.owner, "put", ".checkpoint");
+    job.produceKeyEvents(6 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(SECOND);
+    job.partials.forEach(partial -> job.faults.restartTask(partial, 40 * SECOND));
+    job.restartTasks(job.owner);
+    checkpoints.releaseItems();
+    job.produceKeyEvents(ScriptedJob.BLOCK_SIZE);
+
+    job.simulation.runFor(27 * SECOND);
+
+    assertThat(job.getState(job.owner)).isEqualTo(TaskState.LAGGING);
+    assertThat(listProblems(job.owner))
+        .extracting(DeliveryProblem::cause)
+        .doesNotContain(Cause.SINK_STALLED);
+    job.assertConverges();
   }
 
   @Test
@@ -104,15 +141,18 @@ class DeliveryProblemTest {
     job.assertConverges();
   }
 
+  private Interceptor<?>.Hold holdPacketsOf(TaskId sender) {
+    return job.simulation
+        .getNetwork()
+        .getInterceptor()
+        .holdItems(
+            packet ->
+                ScriptedJob.containsMessage(packet, header -> header.sender().equals(sender)));
+  }
+
   private void assertInputStallIsReported(TaskId sender) {
     assertThat(listProblems(job.owner)).as("while idle").isEmpty();
-    var packets =
-        job.simulation
-            .getNetwork()
-            .getInterceptor()
-            .holdItems(
-                packet ->
-                    ScriptedJob.containsMessage(packet, header -> header.sender().equals(sender)));
+    var packets = holdPacketsOf(sender);
     job.produceKeyEvents(6 * ScriptedJob.BLOCK_SIZE);
 
     job.runWithLoad(27 * SECOND);
