@@ -1,6 +1,7 @@
 package dev.braid.simulation;
 
 import static dev.braid.simulation.runtime.Scheduler.SECOND;
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.core.coordinator.Recovery;
@@ -10,6 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** The recoveries that a coordinator lists for a job. */
 class RecoveryListTest {
+  private static final String RECOVERY_TIME_ISSUE =
+      "A coordinator that missed a part of a recovery reports a wrong duration";
+
   private final ScriptedJob job = new ScriptedJob();
 
   @Test
@@ -86,6 +90,10 @@ class RecoveryListTest {
     assertThat(getRecovery(0).hasExactTimes()).isFalse();
     assertThat(getRecovery(1).hasExactTimes()).isTrue();
     assertThat(getRecovery(1).runningAfterMillis()).isLessThan(15_000);
+    expectFailure(
+        RECOVERY_TIME_ISSUE,
+        "to be less than",
+        () -> assertThat(getRecovery(0).runningAfterMillis()).isLessThan(15_000));
   }
 
   @Test
@@ -98,6 +106,10 @@ class RecoveryListTest {
     job.assertConverges();
 
     assertThat(getRecovery(0).hasExactTimes()).isFalse();
+    expectFailure(
+        RECOVERY_TIME_ISSUE,
+        "to be greater than",
+        () -> assertThat(getRecovery(0).runningAfterMillis()).isGreaterThan(30_000));
   }
 
   @Test
