@@ -538,3 +538,38 @@ A second reader has compared each with its earlier form, and agrees with these v
 | --- | --- |
 | `SlowSourceTest` delays its workers by 400 ms in place of 200. | It had required [needless moves](bugs/sources-move-while-events-are-on-time.md). Its time limits are unchanged, and a new case requires that 250 ms move nothing. |
 | `RecoveryWorkTest.ownerThatFailsJustAfterAMoveOfItsSourceReplaysFromTheBuffer` no longer subtracts the count from before the failure. | That count was -1 for "no statistics yet", so the test could never have passed. It is still an expected failure. |
+
+## Checks that an audit found too weak
+
+These checks accepted a broken promise as a pass. Their author wrote the verdicts, and a second reading is still due.
+
+| Check | Now | Result |
+| --- | --- | --- |
+| A seed ended at its first delay, timeout or excess of memory. | It still fails, but continues to its totals (`DeferredViolations`). Scripted tests and mutations still end at once. | Stricter. No trace has changed. |
+| A seed passed after 30 refused repairs, or once corruption had stopped a task. | It continues with a job from that state, which must have every event that its start does not name as lost (`SuccessionOperator`). | Stricter. It found [unnamed losses](bugs/new-job-omits-replacements-silently.md) and [new jobs that never ran](bugs/new-job-stops-at-earlier-leader-epoch.md). It does not prove that a refusal was needed, and deduplication has no successor. |
+| The losses of a start were compared by Kafka's offsets. | They are compared by job offsets, as those of a skip are. | The same within one generation. A range across a truncation used to permit nothing, and now permits what it names. |
+| A lower version passed if no running task had evidence of a truncation. | `UnrecordedLosses`, `LossEvidence` and their test are deleted, so any lower version fails. | Stricter. None of 2,500 damage seeds had used the excuse. |
+| `runUntilSinkFindsLoss` dropped the replies of all owners but one. | It drops none. | Stricter, and all four schedules pass. |
+| Another owner's checkpoint was tested only with unclean elections. | The schedule also runs on a default topic, with sent positions. | It passes. `SentPositionScheduleTest` has the silent sink. |
+| P4 was off during every scripted rescale, and permitted any handover. | A rescale may restart each sender and each parent once, and a sink once for each split. It stays off after a resumption, as before. | Stricter, and all schedules pass. The random rescale seeds still have no bound. |
+| The black box excused any delay on the path of a moved task. | A planned move excuses only the new epoch. | Stricter. Whether the move was needed is still unchecked, and so is the one move to a replacement in `scale-run`. |
+| A deleted task only had to stay silent while its source had no state. | The source must name the cause. A new case requires a refused repair and an exact new job. | Stricter. The task itself still waits as `catching_up`, without a cause of its own. |
+| The cut from one broker made every worker its client. | The original schedule is back beside it. | It is an expected failure. |
+| Seed 1000000048 could end at a late result row. | It must reach exact totals, and have no other violation. | Stricter, but it may still be late, because that bug is open. |
+| `--other-secret` accepted an overwritten cluster state. | The state must keep the format of the first cluster. | The script shows the known issue. |
+| No random seed had checksums of transaction markers. | The seeds from 600000000 have them. | New seeds. The others are unchanged. |
+
+Two errors of the simulation were corrected.
+
+- `Damage.LOSE_STATE` spares the backup of a partial task after a split of a view with a retention, as it did that of an owner. The manual states that this repair is refused, and the seeds -3007001941 and -3001240003 had demanded it. `LOSE_STATE_AND_RECORDS` still destroys that backup.
+- `TaskMonitor` ignored the topology after a repair that reopens an aggregate switch, so seed -401250062 compared rows with outdated start offsets.
+
+Five fixed seeds passed only because their traces had shifted. Each cause has a scripted expected failure, which no trace can hide. The seeds themselves must still pass.
+
+| Seed | Cause | Expected failure |
+| --- | --- | --- |
+| 1000000061, and 1000000048 | A mildly starved worker keeps its sink. | `PartialFailureScheduleTest.rowsOfAMildlyStarvedSinkAreOnTime`, which is new |
+| 1000000056 | A wait for crash reports, which [was undone](bugs/overtaken-crash-report.md#a-failed-attempt-for-two-late-reports) | `CrashingTaskTest.taskDoesNotReachAThirdWorkerBeforeTwoLateReports`, for the bug that the wait had fixed |
+| 2000000043 | Probably the delay of an added sink | `AddedSinkScheduleTest.addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint` |
+| 11732 | The smallest segments | `ConvergenceScheduleTest.storeWithTheSmallestSegmentsStaysWithinItsMemoryLimit` |
+| The third overlap seed | The delay of a planned move | `PlannedMoveTest.tasksKeepRunningIfTheStoreFailsDuringTheirHandover`, `ReplayScheduleTest.movedOwnerRunsWhileASourceIsPaused` |

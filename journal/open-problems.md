@@ -275,21 +275,17 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 
 - The [spill threshold](sink-memory.md) rose, so that seeds avoid the [delay of spilled rows](bugs/healthy-edge-spills-late-rows.md). Only an expected failure shows it.
 - `RebuiltOwnerGapTest` and the tombstone case of `GapAtUpgradeTest` were deleted. Five schedules of open and closed gaps in `TruncationScheduleTest` became two, and the four of `LoweredRowScheduleTest` three.
-- `RepairOutcomes.runUntilSinkFindsLoss` checks only the reads of the owner that has a lower row, and only during its wait for the sink.
-- A seed passes if a version falls after a truncation of which no running task has evidence (`UnrecordedLosses`), and nothing limits the number of such seeds. The cursor of a surviving partial task, and of an owner that has not published it, is not counted as evidence.
 - `Convergence`, `WallClockTest` and `CoordinatorClockTest` accept a `complete_through` that lags while most coordinators' clocks are behind. Four tests and two scripts that demanded no lag were deleted.
 - The tests of `rejected_count` after an upgrade demand null where they demanded the total.
 - `DeletionAtUpgradeTest.ownerWithoutACheckpointRecordReplaysAllInput` replaces an expected failure, and has no expired window.
 - `GapAtUpgradeTest.ownerThatPrecedesItsStoredGapStops` demands a stop and a new job, where the job had to continue. Continuing [could lower a read](skips.md#gaps-of-earlier-releases).
-- `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands only that the task does not publish, where it had to fail.
+- `RepairScheduleTest.taskThatIsDeletedWhileItsSourceHasNoStateWaitsUntilItsObjectsReturn` demands that the task waits and that its source names the cause, where the task had to fail.
 - `OperationsIT` and `LeakCheck` request backups. Only the simulation shows that the margin and the offset that workers commit advance by themselves (`RestoreScheduleTest`).
-- `upgrade/second-cluster-displaces-earlier-release --other-secret` accepts a second cluster that has overwritten the cluster state, if it runs no task.
 - With `--replace-after`, which `ScaleRunIT` now passes, P4 excuses one move of each task to a replacement.
 - [39 reproductions were deleted](changed-checks.md#refused-repairs-and-stored-gaps): the two on clocks, ten that copied objects by hand, and 27 of lossy repairs. Of those 27, seven have a replacement on real processes, 13 only in the simulation, and seven none.
   `restart-rescans-result-topic`, `resend-blocks-exports` and `stop-times-out-during-row-comparison` are among the last, although an upgrade with a gap and a take-over still compare all rows.
-- `TopicChangeTest.ownerPublishesNothingWhileOnlyTheCheckpointOfAnotherOwnerCoversTheLostRecords` permits unclean elections. On a default topic its schedule [has no fix](bugs/input-truncation-lowers-versions.md#why-the-rest-has-no-fix).
 - The driver of `scale-run` also polls with timeouts of 500 ms and 2 s, where it had only 100 ms, so a slow owner's events now count as published earlier.
-- `sourceLeavesAWorkerThatMissesOnlyItsPartitionsBroker` makes every worker a client of that broker, so its original schedule is gone. `MoveBudgetTest` no longer counts recoveries.
+- `MoveBudgetTest` no longer counts recoveries.
 - The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.

@@ -69,6 +69,12 @@ public record SeedRun(
   static final long FIRST_DEDUPLICATION_SEED = 700_000_000;
 
   /**
+   * Sinks look up the checksums of transaction markers for the seeds from this one up to {@link
+   * #FIRST_DEDUPLICATION_SEED}, and for their negations. Those also truncate a result partition.
+   */
+  static final long FIRST_MARKER_SEED = 600_000_000;
+
+  /**
    * This many seeds from {@link #FIRST_DROP_SEED} on, and their negations, drop views and sinks.
    */
   private static final long DROP_SEED_COUNT = 50_000_000;
@@ -189,6 +195,10 @@ public record SeedRun(
     return Math.abs(seed) >= FIRST_DROP_SEED && Math.abs(seed) < FIRST_DROP_SEED + DROP_SEED_COUNT;
   }
 
+  private static boolean hasMarkerChecksums(long seed) {
+    return Math.abs(seed) >= FIRST_MARKER_SEED && Math.abs(seed) < FIRST_DEDUPLICATION_SEED;
+  }
+
   private static boolean readsAvro(long seed) {
     return Math.abs(seed) >= FIRST_AVRO_SEED && Math.abs(seed) < FIRST_FAILOVER_SEED;
   }
@@ -248,6 +258,8 @@ public record SeedRun(
       simulation.useAvro();
     } else if (Math.abs(seed) >= FIRST_APPEND_SEED && Math.abs(seed) < FIRST_AVRO_SEED) {
       simulation.getKafka().permitAppends();
+    } else if (hasMarkerChecksums(seed)) {
+      simulation.getKafka().enableMarkerChecksums();
     }
     RandomWorkload workload = createWorkload(simulation, scenario.job());
     if (erasesKeys(seed)) {
@@ -283,7 +295,7 @@ public record SeedRun(
       if (seed >= FIRST_RESTORE_SEED && seed < FIRST_RESTORE_SEED + RESTORE_SEED_COUNT) {
         scheduleRestore(simulation, random);
       } else {
-        scheduleDamage(simulation, random);
+        scheduleDamage(simulation, random, hasMarkerChecksums(seed));
       }
     }
     if (upgrade != null) {
@@ -406,9 +418,12 @@ public record SeedRun(
     new RepairOperator(simulation, random, true).startRepairing();
   }
 
-  private static void scheduleDamage(Simulation simulation, SeededRandom random) {
+  private static void scheduleDamage(
+      Simulation simulation, SeededRandom random, boolean truncatesResults) {
     List<Damage> damages =
-        Stream.generate(() -> random.chooseElement(List.of(Damage.values())))
+        Stream.concat(
+                truncatesResults ? Stream.of(Damage.TRUNCATE_RESULT_PARTITION) : Stream.empty(),
+                Stream.generate(() -> random.chooseElement(List.of(Damage.values()))))
             .limit(random.chooseInt(1, 1, 2, 3))
             .toList();
     for (Damage damage : damages) {

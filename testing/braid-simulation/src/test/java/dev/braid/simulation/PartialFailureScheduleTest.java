@@ -94,6 +94,17 @@ class PartialFailureScheduleTest {
     assertTasksLeave(List.of(ownerMachine), DelayBounds.RELIEF_NANOS);
   }
 
+  /** Each transaction takes seconds, but the worker stays below the threshold for a relief. */
+  @Test
+  void rowsOfAMildlyStarvedSinkAreOnTime() {
+    faults.starveWorker(job.getMachine(job.sink), 30 * MILLISECOND, FAULT_NANOS);
+
+    expectFailure(
+        "A lossy or starved worker keeps its tasks for several seconds",
+        "FreshnessChecker: result of key",
+        () -> job.runWithLoad(FAULT_NANOS));
+  }
+
   @Test
   void starvedClusterMovesNoTask() {
     faults.starveCluster(5 * MILLISECOND, FAULT_NANOS);

@@ -24,6 +24,7 @@ class SeedRunTest {
   private static final int ERASURE_SEED_COUNT = 60;
   private static final int DROP_SEED_COUNT = 60;
   private static final int RESTORE_SEED_COUNT = 30;
+  private static final int MARKER_SEED_COUNT = 20;
   private static final int AGGREGATE_SEED_COUNT = 60;
 
   private static final List<String> REQUIRED_REPAIRS =
@@ -88,6 +89,14 @@ class SeedRunTest {
         LongStream.range(0, APPEND_SEED_COUNT)
             .map(index -> (SeedRun.FIRST_APPEND_SEED + index) * (index % 3 == 0 ? -1 : 1)),
         List.of("result records scanned by a sink"));
+  }
+
+  @Test
+  void sinksThatLookUpMarkersKeepEveryPromise() {
+    assertSeedsPass(
+        LongStream.range(0, MARKER_SEED_COUNT)
+            .map(index -> (SeedRun.FIRST_MARKER_SEED + index) * (index % 2 == 0 ? -1 : 1)),
+        List.of("committed result records lost"));
   }
 
   @Test
@@ -184,18 +193,16 @@ class SeedRunTest {
 
   /**
    * Whether this seed shows the known delay of a mildly starved sink depends on its schedule.
-   * {@code ImpairedWorkerTest} has the expected failure.
+   * {@code PartialFailureScheduleTest} has the expected failure.
    */
   @Test
   void starvedSinkCausesNoViolationExceptALateResult() {
     SeedRun run = SeedRun.runSeed(STARVED_SINK_SEED);
 
     assertThat(run.coverage().getCounts()).containsKey("bounded fault STARVED_WORKER");
-    assertThat(run.violation())
-        .satisfiesAnyOf(
-            violation -> assertThat(violation).isNull(),
-            violation ->
-                assertThat(String.valueOf(violation)).contains("FreshnessChecker: result of key"));
+    assertThat(run.isComplete()).as(run.describeViolations()).isTrue();
+    assertThat(run.violations())
+        .allMatch(violation -> violation.toString().contains("FreshnessChecker: result of key"));
   }
 
   private static void assertSeedsPass(LongStream seeds, List<String> requiredPaths) {

@@ -169,6 +169,18 @@ class TopicChangeTest {
     assertFails(job, SOURCE, "the job read offset 4 in leader epochs 0 and 1");
   }
 
+  /** On a default topic, the owner does not wait, but the coordinators know the sent position. */
+  @Test
+  void ownerPublishesNothingOnADefaultTopicWhileOnlyAnotherOwnersCheckpointCoversTheLoss() {
+    ScriptedJob job = new ScriptedJob();
+    job.simulation.getCheckers().getTaskFailure().permitFailures(SOURCE::equals);
+
+    truncateWithoutCheckpointsOf(job, TopicChangeTest::listTasksOfKey);
+
+    job.assertKeyStaysUnavailable(SECOND);
+    assertFails(job, SOURCE, "truncated");
+  }
+
   @Test
   void readsWaitForTheSinkWithoutATimeoutIfTheTopicPermitsUncleanElections() {
     ScriptedJob job = ScriptedJob.createWithoutSentPositions();

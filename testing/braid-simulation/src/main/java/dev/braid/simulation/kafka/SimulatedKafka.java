@@ -65,6 +65,7 @@ public final class SimulatedKafka {
   private Map<Integer, Long> groupOffsets = Map.of();
   private int recreationCount;
   private boolean permitsAppends;
+  private boolean hasMarkerChecksums;
   private long partialCommitCount;
   private RecordSizeLimit sizeLimit = RecordSizeLimit.NONE;
 
@@ -181,6 +182,11 @@ public final class SimulatedKafka {
     permitsAppends = true;
   }
 
+  /** Applies {@link ResultLogs#enableMarkerChecksums} to the topics that are first used later. */
+  public void enableMarkerChecksums() {
+    hasMarkerChecksums = true;
+  }
+
   boolean permitsAppends() {
     return permitsAppends;
   }
@@ -201,7 +207,13 @@ public final class SimulatedKafka {
   public ResultLogs getResultLogs(JobTopology job, TaskId sinkTask) {
     return resultLogsByTask.computeIfAbsent(
         job.results().get(sinkTask.stage()).topicId() + sinkTask,
-        key -> new ResultLogs(job, sinkTask, resultListener));
+        key -> {
+          ResultLogs logs = new ResultLogs(job, sinkTask, resultListener);
+          if (hasMarkerChecksums) {
+            logs.enableMarkerChecksums();
+          }
+          return logs;
+        });
   }
 
   /** Shows the listener every record that the result topics hold now. */
