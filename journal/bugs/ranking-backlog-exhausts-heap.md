@@ -13,4 +13,4 @@
 
 **Cost.** On a small share, a smaller burst than before makes `ranked_through` wait for a pass over the owner's state.
 The ranking still costs throughput in that case. On four cores of a busy machine, the job fell 74 s and 98 s behind in two runs and then caught up, while one run without
-the ranking kept up. A worker's live heap was 112 MB in two samples of a third run. The split of that cost between first scans, loads and garbage collection was not measured.
+the ranking kept up. A worker's live heap was 112 MB in two samples of a third run. [Its scans were the cause](ranking-scans-delay-input.md).

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.core.job.DeliveryProblem;
 import dev.braid.core.rank.TopRequest;
 import dev.braid.core.rank.TopResult;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -69,6 +70,27 @@ class RankingLimitsTest {
         .isBetween(minPages, maxPages);
     fixture.pageWorkNanos = 0;
     assertThat(listVersions(waitUntilCurrent(0, TopRequest.NO_WINDOW, 1))).containsExactly(50_000L);
+  }
+
+  /** By the time that input counts as late, a source's small buffer may have lost it. */
+  @Test
+  void scansOfAReadRankingYieldBeforeTheInputIsLate() {
+    fixture = new RankingFixture(SELLERS + defineRankings(1, 1), 4, AREA_BYTES);
+    fixture.pageWorkNanos = 100 * MILLISECOND;
+    IntStream.rangeClosed(1, 50_000).forEach(seller -> fixture.setVersion(seller, "s" + seller));
+    fixture.startRead(0, TopRequest.NO_WINDOW, 1, result -> {});
+
+    // The input's age grows by a fifth of the time, as it does on a saturated loop.
+    while (fixture.getNanos() < 8 * SECOND) {
+      fixture.applyInput(fixture.getNanos() / MILLISECOND / 5);
+      fixture.runFor(10 * MILLISECOND);
+    }
+
+    int pageCount = fixture.owners.stream().mapToInt(owner -> owner.pageCount - 1).sum();
+    ExpectedFailure.expectFailure(
+        "A ranking that is being read slows its job in a flash sale",
+        "scanned pages",
+        () -> assertThat(pageCount).as("scanned pages").isLessThan(20));
   }
 
   @Test
