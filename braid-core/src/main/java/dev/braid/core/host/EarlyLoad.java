@@ -7,6 +7,7 @@ import dev.braid.core.job.TaskKind;
 import dev.braid.core.lease.Lease;
 import dev.braid.core.source.SourceTask;
 import dev.braid.core.task.LoopServices;
+import dev.braid.core.task.Task;
 import dev.braid.core.task.TaskContext;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -113,12 +114,11 @@ final class EarlyLoad {
         assignment.task().kind() == TaskKind.SOURCE
             ? loaded.stepStore(nowNanos)
             : loaded.stepStoreWithoutTask(nowNanos);
-    SourceTask source = findSource();
-    if (source != null) {
-      nextNanos =
-          Math.min(
-              nextNanos,
-              assignment.isEarlyLoad() ? source.step(nowNanos) : source.stepRefill(nowNanos));
+    Task task = loaded.getTask();
+    if (task instanceof SourceTask source && !assignment.isEarlyLoad()) {
+      nextNanos = Math.min(nextNanos, source.stepRefill(nowNanos));
+    } else if (task != null) {
+      nextNanos = Math.min(nextNanos, task.step(nowNanos));
     }
     deadlineNanos = Math.min(deadlineNanos, nextNanos);
   }
