@@ -15,6 +15,18 @@ A job stores each id's schema for good (R1). A registry that is reset numbers it
 
 The interval trades latency for the registry's load, which it shares with the producers. Live records wait about 125 ms on average, and the registry gets up to four requests a second for each id in use and event loop, where it got 0.2.
 
+## The load of many ids
+
+That load [exhausted a registry's quota](bugs/schema-id-checks-exhaust-a-quota.md). An exact check needs a request for each id, so a bound on the rate makes the wait grow with the number of ids.
+
+| Option | Outcome |
+| --- | --- |
+| Check one id for all | Not exact: a reset registry can give one id its old schema and the next another. |
+| Only back off at 429 | A registry without a quota still gets the whole load. |
+| A token bucket for each event loop, job and topic, with a backoff | Chosen. At 8 requests a second, one or two ids wait as before. A burst of 20 keeps recoveries quick. Ids for which a record waits precede prefetched ones. |
+
+The load still grows with the number of event loops that have sources, and only the backoff limits that sum.
+
 ## While the registry does not answer
 
 A worker that gets no answer has the same records and the same stored schema whether or not the id was reused, so it can only wait or go on. Waiting would stop every Avro job, and its recoveries, for each outage of the registry,

@@ -12,4 +12,4 @@
 
 **Test.** `AvroScheduleTest.idThatIsReusedJustAfterACheckStopsTheSourceBeforeItsRecord`, which was an expected failure, `SchemaIdChecksTest`, `WriterSchemaTest.encodingDependsOnlyOnWhatDecodingUses`, and `AvroIT`.
 
-**Cost.** Live Avro records wait up to 250 ms and one or two answers of the registry. The registry gets up to four requests a second for each id that an event loop is reading.
+**Cost.** Live Avro records wait up to 250 ms and one or two answers of the registry. The registry gets up to four requests a second for each id that an event loop is reading, within [a limit](schema-id-checks-exhaust-a-quota.md).

@@ -171,8 +171,7 @@ public record RegistryClient(List<RegistryCredentials> credentials, DnsResolver 
             describeFailure(
                 url,
                 "answers GET %s with status %d%s".formatted(path, status, explainStatus(status))),
-            status == HttpURLConnection.HTTP_NOT_FOUND
-                || status == HttpURLConnection.HTTP_FORBIDDEN);
+            status);
       }
       return readBody(url, response.getEntity().getContent());
     } catch (ClientProtocolException | MalformedChunkCodingException notHttp) {

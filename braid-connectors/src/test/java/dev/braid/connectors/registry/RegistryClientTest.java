@@ -72,6 +72,16 @@ class RegistryClientTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"401, true", "403, true", "429, true", "404, false", "503, false"})
+  void statusDecidesWhetherAFailureIsADenial(int status, boolean isDenial) {
+    registry.setReply("/schemas/ids/7", status, "{}");
+
+    assertThatThrownBy(() -> client.fetchSchema(topic, 7))
+        .isInstanceOfSatisfying(
+            SchemaException.class, failure -> assertThat(failure.isDenial()).isEqualTo(isDenial));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 4})
   void oversizedAnswerIsAFailure(int factor) {
     registry.setSchema(7, " ".repeat(factor * StoredSchema.MAX_BYTES) + "\"long\"");

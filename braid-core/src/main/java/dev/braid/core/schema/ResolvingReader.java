@@ -108,6 +108,9 @@ final class ResolvingReader implements RecordReader {
   public @Nullable InputStall findStall() {
     InputStall stall =
         pending == null ? null : resolver.findStall(readSchemaId(pending, 0), pending.fromOffset());
+    if (stall == null && pending != null && idChecks != null) {
+      stall = idChecks.findStall(readSchemaId(pending, 0), firstCheck, pending.fromOffset());
+    }
     return stall != null ? stall : reader.findStall();
   }
 

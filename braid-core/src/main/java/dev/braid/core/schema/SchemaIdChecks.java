@@ -3,6 +3,7 @@ package dev.braid.core.schema;
 import dev.braid.base.runtime.Callback;
 import dev.braid.base.runtime.PermanentFailureException;
 import dev.braid.core.avro.WriterSchema;
+import dev.braid.core.connector.InputStall;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * order of their starts. See journal/reused-schema-ids.md.
  */
 final class SchemaIdChecks {
-  /** Between the starts of two checks of one id, which limits the registry's load. */
+  /** Between the starts of two checks of one id. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -34,6 +35,9 @@ final class SchemaIdChecks {
    */
   private record Sample(Runnable reader, long firstCheck, long offset, byte @Nullable [] value) {}
 
+  /** The last of consecutive denied checks, and when the first of them began. */
+  private record Denial(String message, long startNanos) {}
+
   private final SchemaEnvironment environment;
   private final RegistryTopic topic;
 
@@ -42,6 +46,13 @@ final class SchemaIdChecks {
 
   private final Map<Runnable, String> failuresByReader = new HashMap<>();
   private final Map<Runnable, Runnable> startListenersByReader = new LinkedHashMap<>();
+  private final Map<Runnable, Long> firstChecksByWaiter = new HashMap<>();
+  private final RegistryRateLimiter rateLimiter = new RegistryRateLimiter();
+
+  /** The ids whose next check waits for {@link #rateLimiter}. */
+  private final Set<CheckedId> queuedIds = new LinkedHashSet<>();
+
+  private boolean isStartScheduled;
   private long nextCheck = 1;
 
   /** Follows the duration of the last answer, so that records wait for a slow registry too. */
@@ -74,17 +85,34 @@ final class SchemaIdChecks {
 
   /**
    * Returns false until a check of {@code id} with the number {@code firstCheck} or a higher one
-   * has ended, and runs {@code reader} then. Nothing waits for a silent registry.
+   * has ended without a denial, and runs {@code reader} after each. Nothing waits for a silent
+   * registry.
    */
   boolean pollCheck(int id, WriterSchema.Parsed stored, long firstCheck, Runnable reader) {
     CheckedId checked = ids.computeIfAbsent(id, unused -> new CheckedId(id, stored));
-    checked.requestCheck(firstCheck);
+    boolean isDecided = checked.decidedCheck >= firstCheck;
+    checked.requestCheck(isDecided ? firstCheck : Math.max(firstCheck, checked.endedCheck + 1));
     checked.lastUseNanos = getNanos();
-    if (checked.endedCheck >= firstCheck || checked.isOverdue || isRegistrySilent) {
+    if (checked.decidedCheck >= firstCheck || checked.isOverdue || isRegistrySilent) {
+      firstChecksByWaiter.remove(reader);
       return true;
     }
     checked.waiters.add(reader);
+    firstChecksByWaiter.put(reader, firstCheck);
     return false;
+  }
+
+  /** Describes the denial for which the record at {@code offset} waits, if there is one. */
+  @Nullable InputStall findStall(int id, long firstCheck, long offset) {
+    CheckedId checked = ids.get(id);
+    if (checked == null || checked.denial == null || checked.decidedCheck >= firstCheck) {
+      return null;
+    }
+    return new InputStall(
+        InputStall.Cause.SCHEMA_UNAVAILABLE,
+        getNanos() - checked.denial.startNanos,
+        "The record at offset %d waits for the comparison of schema id %d, but %s"
+            .formatted(offset, id, checked.denial.message));
   }
 
   /**
@@ -124,12 +152,37 @@ final class SchemaIdChecks {
   void cancelRequests(Runnable reader) {
     failuresByReader.remove(reader);
     startListenersByReader.remove(reader);
+    firstChecksByWaiter.remove(reader);
     for (CheckedId checked : ids.values()) {
       checked.waiters.remove(reader);
       if (checked.sample != null && checked.sample.reader.equals(reader)) {
         checked.sample = null;
       }
     }
+  }
+
+  /** Prefetched checks come last, so that ids in rare use do not delay the records of others. */
+  private void startQueuedChecks() {
+    while (!isStartScheduled && !queuedIds.isEmpty()) {
+      long delayNanos = rateLimiter.tryAcquireToken(getNanos());
+      if (delayNanos > 0) {
+        isStartScheduled = true;
+        environment.timer().scheduleAction(delayNanos, this::handleStartTimer);
+        return;
+      }
+      CheckedId next =
+          queuedIds.stream()
+              .filter(checked -> !checked.waiters.isEmpty() || checked.sample != null)
+              .findFirst()
+              .orElse(queuedIds.iterator().next());
+      queuedIds.remove(next);
+      next.startCheck();
+    }
+  }
+
+  private void handleStartTimer() {
+    isStartScheduled = false;
+    startQueuedChecks();
   }
 
   private long getNanos() {
@@ -142,14 +195,19 @@ final class SchemaIdChecks {
     private final Set<Runnable> waiters = new LinkedHashSet<>();
     private WriterSchema.@Nullable Parsed conflict;
     private @Nullable Sample sample;
+    private @Nullable Denial denial;
     private long startedCheck;
     private long endedCheck;
+
+    /** The last check that has ended without a denial, and thus lets its records pass. */
+    private long decidedCheck;
+
     private long answeredCheck;
 
     /** The lowest number of a check that covers all requests so far. */
     private long requestedCheck;
 
-    /** Whether the last check is running, or has started within {@link #MIN_INTERVAL_NANOS}. */
+    /** Whether a check is queued or running, or has started within {@link #MIN_INTERVAL_NANOS}. */
     private boolean isBusy;
 
     /** Whether the running check has exceeded its timeout. */
@@ -169,8 +227,14 @@ final class SchemaIdChecks {
     void requestCheck(long firstCheck) {
       requestedCheck = Math.max(requestedCheck, firstCheck);
       if (!isBusy && startedCheck < requestedCheck) {
-        startCheck();
+        enqueueCheck();
       }
+    }
+
+    private void enqueueCheck() {
+      isBusy = true;
+      queuedIds.add(this);
+      startQueuedChecks();
     }
 
     private void startCheck() {
@@ -179,18 +243,14 @@ final class SchemaIdChecks {
       long startNanos = getNanos();
       long check = nextCheck++;
       startedCheck = check;
-      isBusy = true;
       environment.timer().scheduleAction(timeoutNanos, () -> handleTimeout(check));
       Callback<WriterSchema> comparison =
           Callback.of(
               registered -> {
                 compareSchemas(stored, registered);
-                finishCheck(startNanos, /* isAnswered= */ true);
+                finishCheck(startNanos, /* failure= */ null);
               },
-              failure ->
-                  finishCheck(
-                      startNanos,
-                      failure instanceof SchemaException refusal && refusal.isRefusal()));
+              failure -> finishCheck(startNanos, failure));
       environment
           .registry()
           .requestSchema(
@@ -226,14 +286,30 @@ final class SchemaIdChecks {
       }
     }
 
-    private void finishCheck(long startNanos, boolean isAnswered) {
+    private void finishCheck(long startNanos, @Nullable Exception failure) {
+      boolean isAnswered =
+          failure == null || (failure instanceof SchemaException cause && cause.isNotFound());
       endedCheck = startedCheck;
+      if (failure instanceof SchemaException cause && cause.isDenial()) {
+        denial =
+            new Denial(
+                SchemaException.describeFailure(cause),
+                denial == null ? startNanos : denial.startNanos);
+        rateLimiter.recordDenial(startNanos, getNanos());
+      } else {
+        denial = null;
+        decidedCheck = startedCheck;
+        rateLimiter.reduceBackoff();
+      }
+      boolean hasResponded = isAnswered || denial != null;
+      if (hasResponded) {
+        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 2 * (getNanos() - startNanos));
+      }
       if (isAnswered) {
         answeredCheck = startedCheck;
-        timeoutNanos = Math.max(MIN_TIMEOUT_NANOS, 2 * (getNanos() - startNanos));
         sample = sample != null && sample.firstCheck > answeredCheck ? sample : null;
       }
-      isRegistrySilent = isOverdue && !isAnswered;
+      isRegistrySilent = isOverdue && !hasResponded;
       isOverdue = false;
       environment
           .timer()
@@ -245,7 +321,7 @@ final class SchemaIdChecks {
     private void continueChecks() {
       isBusy = false;
       if (startedCheck < requestedCheck) {
-        startCheck();
+        enqueueCheck();
       } else {
         scheduleIdleTimeout(startedCheck);
       }
@@ -256,11 +332,11 @@ final class SchemaIdChecks {
     }
 
     private void handleIdleTimeout(long lastCheck) {
-      if (startedCheck != lastCheck) {
+      if (isBusy || startedCheck != lastCheck) {
         return;
       }
       if (sample != null) {
-        startCheck();
+        enqueueCheck();
       } else if (isInUse() || coversWaitingReader()) {
         scheduleIdleTimeout(lastCheck);
       } else if (conflict == null) {
@@ -270,8 +346,7 @@ final class SchemaIdChecks {
 
     /** A reader that waits for other ids would otherwise repeat each check for each record. */
     private boolean coversWaitingReader() {
-      return ids.values().stream()
-          .anyMatch(other -> !other.waiters.isEmpty() && other.requestedCheck <= endedCheck);
+      return firstChecksByWaiter.values().stream().anyMatch(first -> first <= decidedCheck);
     }
 
     private void notifyWaiters() {

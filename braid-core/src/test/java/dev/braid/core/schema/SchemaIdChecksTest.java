@@ -33,6 +33,7 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
   private StoredSchema registered = StoredSchema.ofSchema("\"long\"");
   private long latencyNanos = MILLISECONDS.toNanos(5);
   private boolean isAvailable = true;
+  private int errorStatus;
   private int requestCount;
   private long nowNanos;
   private final SchemaCache cache = new SchemaCache(1L << 30);
@@ -50,7 +51,7 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
 
   /** One record is due each 10 ms, and the ids alternate. */
   @ParameterizedTest
-  @CsvSource({"1, 5, 60", "12, 1200, 400", "100, 150, 100", "5000, 5, 100"})
+  @CsvSource({"1, 5, 60", "12, 1200, 400", "20, 5, 500", "100, 150, 3000"})
   void readerKeepsUpWithItsInput(int idCount, int latencyMillis, int maxLagCount) {
     latencyNanos = MILLISECONDS.toNanos(latencyMillis);
     input.idCount = idCount;
@@ -61,7 +62,89 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
     }
 
     assertThat(input.endOffset - passedOffset).isLessThan(maxLagCount);
-    assertThat(requestCount).isLessThanOrEqualTo(idCount * (4 * 100 + 1));
+    assertThat(requestCount).isLessThanOrEqualTo(Math.min(idCount * (4 * 100 + 1), 20 + 8 * 100));
+  }
+
+  @Test
+  void backlogWithManyIdsNeedsOneCheckForEach() {
+    input.idCount = 5000;
+    input.endOffset = 20_000;
+
+    readFor(SECONDS.toNanos(100));
+    assertThat(requestCount).isLessThanOrEqualTo(20 + 8 * 100);
+    readFor(SECONDS.toNanos(525));
+
+    assertThat(passedOffset).isEqualTo(20_000);
+    assertThat(requestCount).isEqualTo(5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 403, 429})
+  void denialWithholdsRecordsAndBacksOff(int status) {
+    input.endOffset = 1;
+    readFor(SECONDS.toNanos(3));
+    errorStatus = status;
+    registered = StoredSchema.ofSchema("\"int\"");
+    input.endOffset = 2;
+
+    readFor(SECONDS.toNanos(60));
+
+    assertThat(requestCount).isLessThan(25);
+    assertThat(reader.findStall().message()).contains("offset 1 ", "status " + status);
+    assertThat(reader.findStall().durationNanos()).isEqualTo(SECONDS.toNanos(60));
+    errorStatus = 0;
+    assertThatThrownBy(() -> readFor(SECONDS.toNanos(5))).hasMessageContaining("offset 1 ");
+    assertThat(passedOffset).isEqualTo(1);
+  }
+
+  @Test
+  void readerCatchesUpAfterADenial() {
+    errorStatus = 429;
+    input.idCount = 20;
+    input.endOffset = 100;
+    readFor(SECONDS.toNanos(60));
+    errorStatus = 0;
+
+    readFor(SECONDS.toNanos(40));
+
+    assertThat(passedOffset).isEqualTo(100);
+    assertThat(reader.findStall()).isNull();
+  }
+
+  @Test
+  void closedReaderEndsTheRetries() {
+    errorStatus = 403;
+    input.endOffset = 1;
+    readFor(SECONDS.toNanos(10));
+
+    reader.close();
+    advanceTime(SECONDS.toNanos(30));
+
+    assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void denialKeepsTheRecordOfAnOutageForTheNextAnswer() {
+    isAvailable = false;
+    readRecordAfterChange(StoredSchema.ofSchema("\"int\""));
+    errorStatus = 403;
+    advanceTime(SECONDS.toNanos(20));
+    errorStatus = 0;
+    isAvailable = true;
+
+    advanceTime(SECONDS.toNanos(6));
+
+    assertThatThrownBy(reader::pollBatch).hasMessageContaining("offset 1 ");
+  }
+
+  @Test
+  void unknownIdIsNoConflict() {
+    errorStatus = 404;
+    input.endOffset = 1;
+
+    readFor(MILLISECONDS.toNanos(20));
+
+    assertThat(passedOffset).isEqualTo(1);
   }
 
   @Test
@@ -173,6 +256,11 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
 
   private void requestSchema(RegistryTopic topic, int id, Callback<StoredSchema> callback) {
     requestCount++;
+    if (errorStatus != 0) {
+      SchemaException failure = new SchemaException("status " + errorStatus, errorStatus);
+      scheduleAction(latencyNanos, () -> callback.handleFailure(failure));
+      return;
+    }
     StoredSchema answer = registered;
     scheduleAction(
         latencyNanos,
