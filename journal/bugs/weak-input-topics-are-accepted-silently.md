@@ -18,6 +18,7 @@
 | `retention.ms` below 30 minutes | Kafka can delete the records after a backup. | Refused. |
 
 A stored job can still be resumed, updated and continued with `--from`, since a refusal would only keep its operator from the data. Those get the warnings.
+A start with `--from` on another input topic is [refused like a new job](start-from-state-accepts-a-weak-topic.md).
 `retention.bytes` is not judged, because the time that it covers depends on the future rate. The retention margin reports it.
 
 **Cost.** Two more admin sessions for each input topic of a submission. Users of such topics must change a setting before they submit a new job.

@@ -215,6 +215,12 @@ final class JobSubmitter {
             topics.describeInputTopic(plan.source().withStartMillis(SourcePlan.EARLIEST)));
     List<Long> resumeOffsets = origin.resolveOffsets(original, plan.source(), input, topics);
     origin.checkOffsets(resumeOffsets, plan.source(), input, cluster.jobs(), topics);
+    // Only a replaced input has offsets. A job that continues on the same topics gets warnings.
+    if (!resumeOffsets.isEmpty()) {
+      topics
+          .bindToCluster(plan.source().bootstrapServers(), input.clusterId())
+          .checkInputDurability(plan.source());
+    }
     Map<String, ResultTopic> topicsBySink =
         prepareResultTopics(
             plan,

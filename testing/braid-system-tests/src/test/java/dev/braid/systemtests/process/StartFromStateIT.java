@@ -126,14 +126,19 @@ class StartFromStateIT extends CountingJobFixture {
   void mirroredTopicCountsFromTheStatedOffsets() throws Exception {
     client.cancelJob(job, false);
     topics.deleteTopic(job);
-    topics.createTopic(job, 2);
+    topics.createTopic(job, 2, Map.of("retention.ms", "900000"));
     sendKeys(KEYS);
     sendKeys(List.of("hot"));
     topics.sendValues(job, 1, Collections.nCopies(3, "{\"k\":\"hot\"}"));
 
     assertThat(submitSuccessor("--accept-loss").expectFailure())
         .contains("count twice", "--resume-from");
-    submitSuccessor("--accept-loss", "--resume-from", "0=20000,1=1").expectSuccess();
+    assertThat(submitSuccessor("--accept-loss", "--resume-from", "0=20000,1=1").expectFailure())
+        .contains("retention.ms=900000");
+    topics.setTopicSetting(job, "retention.ms", "-1");
+    // The broker applies a setting after the controller has acknowledged it.
+    Polling.waitUntilAsserted(
+        () -> submitSuccessor("--accept-loss", "--resume-from", "0=20000,1=1").expectSuccess());
 
     waitForVersion(successor + "-results", "hot", 10_003);
     waitForVersion(successor + "-results", "k1", 20);

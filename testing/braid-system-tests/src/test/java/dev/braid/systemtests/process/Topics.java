@@ -35,8 +35,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 record Topics(String kafka) {
   void createTopic(String topic, int partitionCount)
       throws ExecutionException, InterruptedException {
-    runRequest(
-        admin -> admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1))).all());
+    createTopic(topic, partitionCount, Map.of());
+  }
+
+  void createTopic(String topic, int partitionCount, Map<String, String> settings)
+      throws ExecutionException, InterruptedException {
+    NewTopic newTopic = new NewTopic(topic, partitionCount, (short) 1).configs(settings);
+    runRequest(admin -> admin.createTopics(List.of(newTopic)).all());
     // A producer never recovers if a new leader refuses its first batch and accepts the second.
     Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
     for (int index = 0; index < partitionCount; index++) {
