@@ -17,6 +17,7 @@ final class TotalRowCheck {
   private static final int MIN_CONCLUSIVE_ROW_COUNT = 6;
 
   private static final int MAX_CUBE_COLUMN_COUNT = 4;
+  private static final int MAX_NESTED_LEVEL_COUNT = 4;
 
   private static final Pattern LABEL = Pattern.compile("(?is)\\s*|.*(total|sum).*");
 
@@ -113,9 +114,15 @@ final class TotalRowCheck {
     int columnCount =
         Math.min(MAX_CUBE_COLUMN_COUNT, keyCodec.decodeKey(candidate.row().key()).size());
     int maxLevelCount = Math.max(2, (1 << columnCount) - 1);
-    for (int levelCount = 1; levelCount <= maxLevelCount; levelCount++) {
+    // The groups of one column can be nested, but few labelled rows could match that by chance.
+    int maxLabelledLevelCount =
+        columnCount == 1 && labelledRowCount >= MIN_CONCLUSIVE_ROW_COUNT
+            ? MAX_NESTED_LEVEL_COUNT
+            : maxLevelCount;
+    for (int levelCount = 1; levelCount <= maxLabelledLevelCount; levelCount++) {
       if ((labelledRowCount > 1 && isMultiple(labelledTotals, levelCount, plainTotals))
           || (rowCount >= MIN_CONCLUSIVE_ROW_COUNT
+              && levelCount <= maxLevelCount
               && isMultiple(totals, levelCount + 1, grandTotals))) {
         errors.addError(
             candidate.lineNumber(),

@@ -269,6 +269,31 @@ class ViewImportTest {
         () -> assertThat(refusal).as("the refusal").isNotNull());
   }
 
+  @Test
+  void nestedSubtotalsOfOneKeyColumnAreRefused() throws Exception {
+    String lines = "a,1/b,2/A Total,3/c,4/C Total,4/East Total,7/d,5/D Total,5/West Total,5/";
+
+    assertThatThrownBy(() -> importNames(lines + "Grand Total,12/"))
+        .hasMessageContaining("are subtotals");
+    assertThat(importNames("Total Wine,5/Sum Ting,4/a,1/b,2/")).hasSize(4);
+  }
+
+  @Test
+  void subtotalsBesideALabelledKeyAreRefused() {
+    Throwable refusal =
+        catchThrowable(() -> importNames("a,11/b,23/Food Total,34/Total Wine,7/Drinks Total,7/"));
+
+    ExpectedFailure.expectFailure(
+        "An import can take an incomplete file, or subtotals without a known label",
+        "the refusal",
+        () -> assertThat(refusal).as("the refusal").isNotNull());
+  }
+
+  private List<String> importNames(String lines) throws Exception {
+    return importRows(
+        "SELECT name, COUNT(*) AS c FROM s GROUP BY name", ("name,c/" + lines).replace('/', '\n'));
+  }
+
   private List<String> importPairs(String lines) throws Exception {
     return importRows(
         "SELECT name, LOWER(name || k) AS item, COUNT(*) AS c FROM s GROUP BY 1, 2",
