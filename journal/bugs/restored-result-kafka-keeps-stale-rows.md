@@ -30,4 +30,12 @@ checkpoints read as positions without one. A commit makes no further request. A 
 An owner that restarts with a compacted marker causes one scan of the sink's partitions.
 
 **What remains.** A position of release 0.5.0 has no checksum until the owner's next checkpoint. If the regrown batch at the position
-is compacted away too before the owner returns, live rows are written again, but lost rows of expired windows are not reported, and a view with `DISTINCT ON` does not stop.
+is compacted away too before the owner returns, live rows are written again, but lost rows of expired windows are not reported. `ExpiredRowLossTest.restoreWhoseReplacementsAreCompactedIsReported` is expected to fail.
+
+The owner no longer has those rows, and an intact partition shows the same missing marker whenever later rows have superseded its transaction. Reporting it would call each such restart a loss, which
+`ResultTruncationTest.earlierPositionInAnIntactPartitionIsNoLoss` forbids. Telling the two apart needs a stored count of each expired window's rows, and a scan that finds them all. That was not built.
+
+## A deduplicated topic
+
+A job with `DISTINCT ON` ignored a compacted marker, and so went on without its lost records. Its topic must not be compacted at all, so no intact topic with the required settings shows one. Its sink now stops there.
+The cost is that a topic which was compacted by mistake stops the job at an owner's recovery even without a restore. `DeduplicationScheduleTest.compactedMarkerStopsTheSinkBecauseItCanHideARestore` shows it.

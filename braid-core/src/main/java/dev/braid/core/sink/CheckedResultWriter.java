@@ -63,13 +63,30 @@ final class CheckedResultWriter {
                         }))));
   }
 
-  /** Runs {@code onWritten} once the rows are readable, before it checks the leaders. */
-  void commitBatch(ResultBatch batch, Runnable onWritten, Callback<ResultPosition> callback) {
+  /**
+   * Runs {@code onWritten} once the rows are readable, before it checks the leaders. {@code
+   * partitions} are the task's, in ascending order.
+   */
+  void commitBatch(
+      ResultBatch batch, int[] partitions, Runnable onWritten, Callback<ResultPosition> callback) {
+    long[] minEndOffsets = position.offsets().clone();
+    batch.readRecords(
+        (partition, bytes, keyOffset, keyLength, valueOffset, valueLength) ->
+            minEndOffsets[Arrays.binarySearch(partitions, partition)]++);
     writer.commitBatch(
         batch,
         chainCallback(
             callback,
             endOffsets -> {
+              // A leader that resumes from a memory snapshot keeps its epoch, and fences nobody.
+              if (!ResultPosition.isAtMost(minEndOffsets, endOffsets)) {
+                callback.handleFailure(
+                    new IOException(
+                        "its partitions end at %s after a commit, expected at least %s"
+                            .formatted(
+                                Arrays.toString(endOffsets), Arrays.toString(minEndOffsets))));
+                return;
+              }
               onWritten.run();
               checkLeaders(
                   advancePosition(endOffsets),

@@ -18,6 +18,7 @@ import dev.braid.core.edge.RowReceiver;
 import dev.braid.core.job.InputLoss;
 import dev.braid.core.job.JobTopology;
 import dev.braid.core.job.ResultTopic;
+import dev.braid.core.job.TaskId;
 import dev.braid.core.job.TaskMetric;
 import dev.braid.core.job.TaskStatistics;
 import dev.braid.core.plan.JobPlan;
@@ -372,8 +373,9 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
               }
               if (!retained.isNone()) {
                 requestAllRows(edge, frame.confirmedPosition(), retained);
-              } else if ((precedesTakeover(frame.confirmedPosition())
-                      || (check.hasCompactedMarker() && canRewriteRows()))
+              } else if (check.hasCompactedMarker() && !canRewriteRows()) {
+                throw createCompactionFailure();
+              } else if ((precedesTakeover(frame.confirmedPosition()) || check.hasCompactedMarker())
                   && !owners.isSubscribedToAllRows(edge)) {
                 owners.subscribeToAllRows(edge, checkedWriter.getRetainedPosition());
               } else if (frame.needsVersionCheck()) {
@@ -391,13 +393,25 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     return plan.views().get(view).findRecordCopy().isEmpty();
   }
 
+  private PermanentFailureException createCompactionFailure() {
+    return new PermanentFailureException(
+        "Result topic '%s' was compacted, so a view with DISTINCT ON cannot tell whether it still has the confirmed records"
+            .formatted(context.getTopology().plan().sinks().get(context.getId().stage()).topic()),
+        Diagnosis.EXTERNAL);
+  }
+
   /** Returns whether another cluster may have replaced rows that {@code confirmed} covers. */
   private boolean precedesTakeover(ResultPosition confirmed) {
     ResultTopic topic = context.getTopology().results().get(context.getId().stage());
-    int[] partitions = topic.listPartitions(context.getId().index());
+    int[] partitions = listPartitions();
     long[] offsets = confirmed.offsets();
     return IntStream.range(0, offsets.length)
         .anyMatch(index -> topic.hasTakeoverAfter(partitions[index], offsets[index]));
+  }
+
+  private int[] listPartitions() {
+    TaskId id = context.getId();
+    return context.getTopology().results().get(id.stage()).listPartitions(id.index());
   }
 
   private boolean isInOpenTransaction(int edge) {
@@ -558,6 +572,7 @@ public final class SinkTask implements Task, RowReceiver.Listener, VersionCheck.
     long[] startOffsets = checkedWriter.getPosition().offsets();
     checkedWriter.commitBatch(
         batch,
+        listPartitions(),
         () -> schedule.recordWrite(context.getNanos()),
         createWriteCallback(
             position -> {

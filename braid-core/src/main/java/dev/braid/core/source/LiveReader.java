@@ -78,6 +78,11 @@ final class LiveReader {
     return window.getPolledChecksum();
   }
 
+  /** See {@link RecentBatches#findBatchBefore}. */
+  BatchChecksum findBatchBefore(long offset) {
+    return window.findBatchBefore(offset);
+  }
+
   /** See {@link RecordWindow#isAtUnreadRecord}. */
   boolean isAtUnreadRecord(long sinceNanos) {
     return window.isAtUnreadRecord(getPosition(), sinceNanos);

@@ -20,6 +20,7 @@ final class RecordWindow {
   private final RecordReader reader;
   private final LeaderEpochHistory leaderEpochs;
   private final FirstBatches firstBatches;
+  private final RecentBatches recentBatches = new RecentBatches();
   private final PoolAccount memory;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(1);
   private long endOffset;
@@ -39,6 +40,10 @@ final class RecordWindow {
     this.reader = reader;
     this.leaderEpochs = leaderEpochs;
     this.endOffset = offset;
+  }
+
+  BatchChecksum findBatchBefore(long offset) {
+    return recentBatches.findBatchBefore(offset);
   }
 
   /** Returns the checksum of a Kafka batch shortly before the source's position, if it has one. */
@@ -84,6 +89,8 @@ final class RecordWindow {
     if (batch != null) {
       leaderEpochs.appendBatch(batch);
       firstBatches.recordBatch(reader.getFirstChecksum());
+      recentBatches.recordBatch(reader.getFirstChecksum());
+      recentBatches.recordBatch(reader.getLastChecksum());
       Entry previous = entries.peekLast();
       Entry entry =
           new Entry(

@@ -452,6 +452,10 @@ public final class SourceTask implements Task, Checkpointer.Subject, Backfill.Li
       if (halt.getLoss().isTruncation()) {
         firstBatches.listBatches().forEach(checksums::addBatch);
         checksums.addBatch(getKnownBatch());
+        if (diagnosis.kind() == Diagnosis.Kind.TRUNCATED) {
+          long offset = gaps.findJobOffset(JobOffsets.toKafkaOffset(diagnosis.toOffset()));
+          checksums.addBatch(reader.findBatchBefore(offset));
+        }
       }
       sender.requestNotices();
     }

@@ -103,13 +103,17 @@ final class WarmUpConnectors implements Connectors {
   }
 
   private final class DiscardingWriter implements ResultWriter {
+    private long recordCount;
+
     @Override
     public void initialize(Callback<long[]> callback) {
-      loop.accept(() -> callback.handleSuccess(new long[1]));
+      long[] endOffsets = {recordCount};
+      loop.accept(() -> callback.handleSuccess(endOffsets));
     }
 
     @Override
     public void commitBatch(ResultBatch batch, Callback<long[]> callback) {
+      recordCount += batch.getRecordCount();
       initialize(callback);
     }
 
@@ -121,7 +125,8 @@ final class WarmUpConnectors implements Connectors {
 
     @Override
     public void findEpochEnds(int[] leaderEpochs, Callback<ResultPosition> callback) {
-      loop.accept(() -> callback.handleSuccess(new ResultPosition(new long[1], new int[1])));
+      ResultPosition end = new ResultPosition(new long[] {recordCount}, new int[1]);
+      loop.accept(() -> callback.handleSuccess(end));
     }
 
     @Override

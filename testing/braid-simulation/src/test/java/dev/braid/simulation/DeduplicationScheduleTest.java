@@ -321,6 +321,29 @@ class DeduplicationScheduleTest {
   }
 
   @Test
+  void compactedMarkerStopsTheSinkBecauseItCanHideARestore() {
+    startJob(options -> {});
+    ResultLogs logs = getResultLogs();
+    logs.enableMarkerChecksums();
+    ids.produceCopy(ID, 0);
+    assertConverges(1);
+    job.simulation.runFor(10 * SECOND);
+    job.simulation.getCheckers().getTaskFailure().permitFailures(sink::equals);
+    job.faults.restartTask(owner, 10 * SECOND);
+    long oldEndOffset = logs.getEndOffset(0);
+    logs.restoreCopy(0, oldEndOffset);
+    while (logs.getEndOffset(0) <= oldEndOffset) {
+      logs.appendMarker(0);
+    }
+    logs.compactMarkers(0);
+    job.restartTasks(sink);
+
+    job.simulation.runUntil("the sink stops", () -> job.getState(sink) == TaskState.FAILED);
+    assertThat(job.simulation.getCheckers().getTaskFailure().getPermittedFailures().get(0).cause())
+        .contains("was compacted");
+  }
+
+  @Test
   void restoreWithTheSameLeaderEpochStopsAnOwnerThatWasDown() {
     startJob(options -> {});
     ResultLogs logs = getResultLogs();

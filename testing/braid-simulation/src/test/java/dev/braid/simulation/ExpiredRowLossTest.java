@@ -17,6 +17,7 @@ import dev.braid.simulation.kafka.ResultLogs;
 import dev.braid.simulation.runtime.SimulationContext;
 import dev.braid.simulation.workload.KeyHistory;
 import dev.braid.simulation.workload.WindowShape;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +165,28 @@ class ExpiredRowLossTest {
     assertThat(listLosses())
         .containsExactly(new ResultLoss(0, 0, getEndMillis(10), getEndMillis(18)));
     acceptLossAndConverge();
+  }
+
+  @Test
+  void restoreWhoseReplacementsAreCompactedIsReported() {
+    logs.enableMarkerChecksums();
+    writeWindow(0);
+    expireWindow(0);
+    long oldEndOffset = logs.getEndOffset(0);
+    job.faults.restartTask(job.owner, 30 * SECOND);
+
+    ResultPartitionFaults.restorePartition(job.simulation, job.sink, 0, oldEndOffset);
+    while (logs.getEndOffset(0) <= oldEndOffset) {
+      logs.appendMarker(0);
+    }
+    logs.compactMarkers(0);
+    job.restartTasks(job.sink);
+    job.simulation.runFor(60 * SECOND);
+
+    ExpectedFailure.expectFailure(
+        "A restored result Kafka can hide the loss of expired rows",
+        "not to be empty",
+        () -> assertThat(listLosses()).isNotEmpty());
   }
 
   @Test

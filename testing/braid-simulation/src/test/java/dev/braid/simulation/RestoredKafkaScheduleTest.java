@@ -17,6 +17,7 @@ import dev.braid.core.job.TaskMetric;
 import dev.braid.core.read.ReadResult;
 import dev.braid.simulation.fault.Damage;
 import dev.braid.simulation.fault.RepairOperator;
+import dev.braid.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,44 @@ class RestoredKafkaScheduleTest {
 
     job.assertConverges();
     assertThat(job.countPath("SKIP_GAP of SOURCE after DIVERGED")).isOne();
+  }
+
+  @Test
+  void memorySnapshotThatAnElectionFollowsHasNoKnownOffset() {
+    checkpointCopiedEvents(/* hasElection= */ false);
+    for (int index = 0; index < 4; index++) {
+      publishLostEvents();
+    }
+
+    restoreAndElect(COPIED_EVENT_COUNT, LOST_EVENT_COUNT + 1);
+
+    job.assertConverges();
+  }
+
+  /** The source keeps checksums only of the first and the last batch of a fetch. */
+  @Test
+  void memorySnapshotWithinOneFetchHasNoKnownOffset() {
+    checkpointCopiedEvents(/* hasElection= */ false);
+    publishLostEvents();
+
+    ExpectedFailure.expectFailure(
+        "A skip after Kafka's memory snapshot can miss a few new records",
+        "lacks 1 events",
+        () -> restoreAndElect(COPIED_EVENT_COUNT + 1, 1));
+  }
+
+  private void restoreAndElect(int retainedEventCount, int newEventCount) {
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var lookups = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(SECOND);
+    Damage.restorePartition(job.simulation, 0, retainedEventCount);
+    job.produceKeyEvents(newEventCount);
+    job.getInputLog().electLeader();
+    fetches.releaseItems();
+    job.simulation.runUntil("the source fails", () -> job.getState(SOURCE) == TaskState.FAILED);
+    lookups.releaseItems();
+    new RepairOperator(job.simulation, job.simulation.getContext().random(), true).startRepairing();
+    job.simulation.runFor(5 * SECOND);
   }
 
   /** The source's live reader has not noticed the restore when the owner needs a backfill. */

@@ -100,6 +100,26 @@ class ResultTruncationTest {
     job.assertConverges();
   }
 
+  /**
+   * Only the partition's broker resumes from a memory snapshot, so no request of the sink fails.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, LOST_OFFSET_COUNT})
+  void restoreJustBeforeACommitIsFoundByTheRunningSink(int lostOffsetCount) {
+    logs.enableMarkerChecksums();
+    writeAndCheckpointRows();
+    job.produceColdEvents(1, 8);
+    job.simulation.runFor(5 * SECOND);
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.produceKeyEvents(1);
+    job.runUntilHeld(frames);
+
+    ResultPartitionFaults.restoreLeaderSnapshot(job.simulation, job.sink, 0, lostOffsetCount);
+    frames.releaseItems();
+
+    job.assertConverges();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void earlierPositionInAnIntactPartitionIsNoLoss(boolean isCompacted) {

@@ -34,6 +34,14 @@ public final class ResultPartitionFaults {
     replayResults(simulation);
   }
 
+  /** Like {@link #restorePartition}, but no request of the running sink fails. */
+  public static void restoreLeaderSnapshot(
+      Simulation simulation, TaskId sinkTask, int partitionIndex, long offsetCount) {
+    getLogs(simulation, sinkTask).restoreLeaderSnapshot(partitionIndex, offsetCount);
+    simulation.getCheckers().getScope().addTask(sinkTask);
+    replayResults(simulation);
+  }
+
   private static void replayResults(Simulation simulation) {
     PromiseCheckers checkers = simulation.getCheckers();
     checkers.getExactlyOnce().forgetResults();

@@ -98,6 +98,11 @@ public final class ResultLogs {
     producerEpoch++;
   }
 
+  /** Like {@link #restoreCopy}, but the transaction coordinator is on another broker. */
+  public void restoreLeaderSnapshot(int partitionIndex, long lostOffsetCount) {
+    truncateLog(partitionIndex, lostOffsetCount);
+  }
+
   /** Lets sinks look up markers. Without it, their positions are those of release 0.5.0. */
   public void enableMarkerChecksums() {
     hasMarkerChecksums = true;
