@@ -32,3 +32,6 @@ Now `{"s":"1x"}` arrives. A new job of A keeps one character and counts the reco
 
 The safest behaviour is the present one. The view keeps the meaning with which it was created, and counts exactly the records that are valid for its own
 expressions. The alternative drops valid records, as the failed attempt showed.
+
+An audit proposed to switch the rule once an update has supplied the SQL text. That text is checked only against the stored plans, so job A accepts the file of B and the reverse. The switch would also keep the records that the view has already counted,
+so its rows would equal neither a new job's nor those of its own earlier rule. The same update can add the view under a new name, which is exact for all the input that Kafka has.

@@ -22,3 +22,6 @@ So the job still stops if the owner is down from a marker until that marker's de
 **Test.** `DeduplicationScheduleTest.ownerRecoversAfterTheMarkerOfAnIdleTopicIsDeleted` and `jobResumesAfterItsTopicHasExpiredDuringACancellation`, with three mutations, and `deletionOfRecordsThatARecoveryMustCompareStopsTheSink`.
 
 **Cost.** Each stop of such a job writes two more checkpoints and a backup for each owner.
+
+Once Kafka has deleted the offsets, it cannot say whether they held a marker or the owner's records after its checkpoint. The checkpoint and the input are the same in both histories if the owner has replayed any id.
+Going on would write such an id twice, which `deletionOfRecordsThatARecoveryMustCompareStopsTheSink` forbids. The stop loses no record, and takes an outage of seven days with the default retention.

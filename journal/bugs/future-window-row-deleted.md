@@ -64,3 +64,6 @@ A longer finite extension changes only the length of the outage that shows the i
 
 Braid keeps the promise of deletion, because its breach is permanent, while the live row is written again after the restart. The other choice would also need the permission `Delete`,
 which lets Braid delete the whole topic and which no release has asked for, so stored jobs would keep the issue anyway.
+
+An audit proposed to extend the retention to the end of the latest live window when a job stops. No window expires while its job is stopped, so every row that is live at the stop is still live after it, and no finite value covers that.
+A crash also runs no such step. `RetentionPlannerTest.retentionOutlastsAStopOfTheJob` is the expected failure.

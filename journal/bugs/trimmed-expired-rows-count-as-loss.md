@@ -15,3 +15,7 @@ Trusting only the sample after the restart would hide rows that were live at the
 
 **What remains.** A deleted row still counts as lost if it expired after the last stored sample.
 `RetentionPlannerTest.rowsThatExpiredAfterTheLastSampleDoNotCountAsLost` is expected to fail.
+
+**Why the rest has no fix.** Take a window that is live at one check, and both expired and deleted at the next. If the deletion came first, a consumer that needed the row has lost it, and the job must say so. If the expiry came first, nothing is lost.
+Kafka records no time for a deletion, and the next check reads the same log start offset and the same horizon in both histories. More frequent checks only shorten the interval, and none runs while the coordinators are down.
+Braid reports the loss, because the other choice would hide a real one. The report needs a deletion before the topic's own `retention.ms`, so Kafka's ordinary retention never causes it.

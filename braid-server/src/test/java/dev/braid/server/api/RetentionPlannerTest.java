@@ -37,6 +37,17 @@ class RetentionPlannerTest {
     assertThat(retentionMillis).as("retention.ms").isGreaterThan(40 * DAY_MILLIS);
   }
 
+  /** The last check precedes a month in which no coordinator runs, and no window expires. */
+  @Test
+  void retentionOutlastsAStopOfTheJob() {
+    long retentionMillis = RetentionPlanner.computeRetentionMillis(WEEK_MILLIS, DAY_MILLIS);
+
+    expectFailure(
+        "A very old row of an unexpired window is deleted and repeated",
+        "retention.ms",
+        () -> assertThat(retentionMillis).as("retention.ms").isGreaterThan(31 * DAY_MILLIS));
+  }
+
   @Test
   void everyRowCountsAsLiveOnceAnOwnerIsSilentInTwoChecks() {
     assertThat(RetentionPlanner.assumeOldestLiveRowMillis(0)).isEmpty();
