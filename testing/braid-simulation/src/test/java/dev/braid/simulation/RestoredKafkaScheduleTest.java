@@ -145,6 +145,28 @@ class RestoredKafkaScheduleTest {
     assertSourceFindsReplacement();
   }
 
+  /** The restarted source has read no batch before the truncation, so it needs the stored one. */
+  @Test
+  void furtherElectionHidesNoEarlierPartOfTheLossFromARestartedSource() {
+    checkpointCopiedEvents(/* hasElection= */ true);
+    job.produceKeyEvents(4 * ScriptedJob.BLOCK_SIZE);
+    job.simulation.runFor(10 * SECOND);
+    job.restartTasks(SOURCE);
+    job.runUntilEpoch(SOURCE, 2);
+    job.simulation.runFor(2 * SECOND);
+    var fetches = job.holdKafkaRequests(SOURCE, "fetch");
+    var lookups = job.holdKafkaRequests(SOURCE, "listOffsets");
+    job.simulation.runFor(SECOND);
+    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
+    job.produceKeyEvents(2);
+    job.getInputLog().electLeader();
+    job.produceKeyEvents(4);
+    fetches.releaseItems();
+    lookups.releaseItems();
+
+    assertSourceFindsReplacement();
+  }
+
   /** The partition regrows just after a lookup has found the batch of the cursors missing. */
   @Test
   void completeThroughPassesNoEventThatReplacesALostOne() {

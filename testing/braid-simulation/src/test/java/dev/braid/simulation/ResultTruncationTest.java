@@ -149,6 +149,24 @@ class ResultTruncationTest {
     job.assertConverges();
   }
 
+  /** Another producer's markers fill the lost offsets, so only the leader epoch shows the loss. */
+  @Test
+  void commitFindsANewLeaderWhosePartitionHasRegrown() {
+    writeAndCheckpointRows();
+    var frames = job.holdPackets(MessageType.ROW_FRAME, List.of(job.owner));
+    job.produceKeyEvents(1);
+    job.runUntilHeld(frames);
+    long oldEndOffset = logs.getEndOffset(0);
+
+    truncatePartition(LOST_OFFSET_COUNT);
+    while (logs.getEndOffset(0) < oldEndOffset) {
+      logs.appendMarker(0);
+    }
+    frames.releaseItems();
+
+    job.assertConverges();
+  }
+
   @Test
   void transactionWhoseRecordsAreLostBeforeItsCommitIsNotConfirmed() {
     writeAndCheckpointRows();
