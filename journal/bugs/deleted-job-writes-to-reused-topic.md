@@ -18,3 +18,6 @@ A first reservation still marks only partition 0, because no earlier writer can 
 **Cost.** The refused transaction of a writer that is not closed stays open until its next initialization or its timeout, and blocks the partition's consumers until then. A repeated submission for a topic needs a leader for each partition.
 
 **Test.** `ResultWriterIT.writerCommitsNoFirstRowsAfterThoseOfAnotherJob`, `writerThatIsNotClosedCommitsNoFirstRowsToAnotherJobsTopic`, `firstRowsBetweenASubmissionsCheckAndItsReservationRefuseIt` and `LargeTopicWriterIT.closedWriterDoesNotCommitItsFirstRows`.
+
+**A regression.** An independent test found that a topic of 32 or more partitions could then never be submitted again. Its sink had fenced the reservation's producer, so that producer's next marker was refused for good.
+Each repeated submission now uses a new transactional id. `ResultWriterIT.largeTopicCanBeReservedAgainAfterEachStartOfASink` shows it.

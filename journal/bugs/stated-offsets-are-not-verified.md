@@ -23,3 +23,7 @@ Values alone would not do, because a new topic can have equal events. Each doubt
 An import has no fix. Its file has only totals, and different sets of events give the same totals.
 
 **Test.** `MirrorOffsetCheckIT`. `StartFromStateTest.resumeOffsetBeforeTheCountedRecordsOfAMirrorIsRefused` recreates the topic, and is still expected to fail.
+
+**What an independent test found.** The first version refused an exact move to a mirror with more partitions, because it took any earlier record for proof of a lag. Among equal records it named the offset after the last one, and the job then omitted 50 events.
+A copy now counts only if the partition counts are equal, neither topic has the record twice, and the same records precede it in both. Among equal records, a wrong offset therefore still passes.
+Three wrong offsets had also passed: `earliest` on a mirror that lags, a skip in a mirror that begins after the counted records, and any offset after one record with a timestamp in the future. The check now also looks up the record at the stated offset, refuses a proven skip, and searches around the stated offset.

@@ -9,28 +9,28 @@ import dev.braid.connectors.kafka.topic.TopicClient;
 import dev.braid.connectors.kafka.topic.TopicReference;
 import dev.braid.core.connector.PartitionOffsets;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds single committed records of one topic. Its methods block, and fail after a deadline. */
 final class RecordFinder implements AutoCloseable {
-  private static final int MAX_BACKWARD_OFFSET_COUNT = 1000;
-  private static final int MAX_FORWARD_OFFSET_COUNT = 100_000;
+  private static final int NEARBY_OFFSET_COUNT = 1000;
+  private static final int SEARCH_OFFSET_COUNT = 100_000;
   private static final int MAX_RECORD_BYTES = 1 << 20;
 
-  record Entry(long offset, long timestamp, byte[] value) {
-    boolean isCopyOf(Entry other) {
-      return timestamp == other.timestamp && Arrays.equals(value, other.value);
-    }
-  }
+  /** Two records with equal contents are taken for copies. */
+  record Content(long timestamp, int valueLength, long valueCrc) {}
+
+  record Entry(long offset, Content content) {}
 
   private final AdminSession session;
   private final TopicDescription description;
@@ -68,26 +68,46 @@ final class RecordFinder implements AutoCloseable {
     this.deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
-  /** Returns the last record before {@code offset}, or null if there is none nearby. */
-  @Nullable Entry findRecordBefore(int partition, long offset) {
-    return findLastRecord(partition, offset - MAX_BACKWARD_OFFSET_COUNT, offset, entry -> true);
+  int countPartitions() {
+    return description.partitions().size();
   }
 
-  /** Returns the offset of a record with the timestamp and the value of {@code record}. */
-  OptionalLong findCopy(int partition, Entry record) throws TopicException {
+  /** Returns the records just before {@code offset}, in their order. */
+  List<Entry> listRecordsBefore(int partition, long offset) {
+    return listRecords(partition, offset - NEARBY_OFFSET_COUNT, offset, content -> true);
+  }
+
+  /** Returns the first record from {@code offset} on, unless there is none nearby. */
+  Optional<Entry> findRecordAt(int partition, long offset) {
+    return listRecords(partition, offset, offset + NEARBY_OFFSET_COUNT, content -> true).stream()
+        .findFirst();
+  }
+
+  /**
+   * Returns the record with {@code content}, unless there are none or several. It looks from the
+   * first offset with that timestamp on, and else around {@code hintOffset}.
+   */
+  Optional<Entry> findOnlyCopy(int partition, Content content, long hintOffset)
+      throws TopicException {
     // Kafka reserves negative timestamps for other lookups.
     long offset =
-        record.timestamp < 0
+        content.timestamp < 0
             ? -1
             : session
-                .listOffsets(description, OffsetSpec.forTimestamp(record.timestamp))
+                .listOffsets(description, OffsetSpec.forTimestamp(content.timestamp))
                 .get(partition);
-    Entry copy =
-        offset < 0
-            ? null
-            : findLastRecord(
-                partition, offset, offset + MAX_FORWARD_OFFSET_COUNT, record::isCopyOf);
-    return copy == null ? OptionalLong.empty() : OptionalLong.of(copy.offset);
+    if (offset < 0) {
+      return Optional.empty();
+    }
+    List<Entry> copies =
+        listRecords(partition, offset, offset + SEARCH_OFFSET_COUNT, content::equals);
+    if (copies.isEmpty()) {
+      long fromOffset =
+          Math.max(offset + SEARCH_OFFSET_COUNT, hintOffset - SEARCH_OFFSET_COUNT / 2);
+      copies =
+          listRecords(partition, fromOffset, hintOffset + SEARCH_OFFSET_COUNT / 2, content::equals);
+    }
+    return copies.size() == 1 ? Optional.of(copies.get(0)) : Optional.empty();
   }
 
   @Override
@@ -97,27 +117,32 @@ final class RecordFinder implements AutoCloseable {
   }
 
   /** A longer value is cut to {@link #MAX_RECORD_BYTES}. */
-  private @Nullable Entry findLastRecord(
-      int partition, long fromOffset, long toOffset, Predicate<Entry> isMatch) {
+  private List<Entry> listRecords(
+      int partition, long fromOffset, long toOffset, Predicate<Content> isMatch) {
     PartitionOffsets bounds = waitForResult(() -> client.offsets().requestOffsets(partition));
     long offset = Math.max(bounds.startOffset(), fromOffset);
     long endOffset = Math.min(bounds.stableOffset(), toOffset);
     PartitionFetcher fetcher =
         new PartitionFetcher(client, partition, offset, PartitionFetcher.MissingOffsets.SKIP);
-    Entry last = null;
+    List<Entry> entries = new ArrayList<>();
     while (offset < endOffset) {
       FetchedRecords records =
           waitForResult(() -> Retry.repeatAttempt(client.thread(), timeout, fetcher::fetchRecords));
       try (RecordCursor cursor = new RecordCursor(records, BufferSupplier.create())) {
         cursor.limitValueBytes(MAX_RECORD_BYTES);
         while (cursor.advanceRecord() && cursor.getOffset() < endOffset) {
-          Entry entry = new Entry(cursor.getOffset(), cursor.getTimestamp(), cursor.copyValue());
-          last = isMatch.test(entry) ? entry : last;
+          byte[] value = cursor.copyValue();
+          CRC32C crc = new CRC32C();
+          crc.update(value);
+          Content content = new Content(cursor.getTimestamp(), value.length, crc.getValue());
+          if (isMatch.test(content)) {
+            entries.add(new Entry(cursor.getOffset(), content));
+          }
         }
       }
       offset = records.toOffset();
     }
-    return last;
+    return entries;
   }
 
   private <T> T waitForResult(Supplier<CompletableFuture<T>> operation) {

@@ -609,7 +609,8 @@ public final class TopicAdministrator {
       } else if (reservation.isOwnedBy(ownerId)) {
         // A deleted job's sink may have a request in flight. It commits no first rows after a
         // foreign marker, and rows that precede the marker make the topic a used one.
-        reservation.appendMarkers(ownerId, endOffsets);
+        // The sink of a large topic has fenced the producer of each earlier marker, hence a new id.
+        reservation.appendMarkers(ownerId + "-" + Uuid.randomUuid(), endOffsets);
         if (!reservation.isUnused(session.listOffsets(description, OffsetSpec.latest()))) {
           return false;
         }

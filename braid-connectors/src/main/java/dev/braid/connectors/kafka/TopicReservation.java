@@ -86,14 +86,14 @@ record TopicReservation(KafkaSettings settings, TopicReference topic) {
   }
 
   /** Appends a marker to the first partitions, which have {@code endOffsets}. */
-  void appendMarkers(String ownerId, List<Long> endOffsets) throws TopicException {
+  void appendMarkers(String transactionalId, List<Long> endOffsets) throws TopicException {
     Map<Integer, Long> offsetsByPartition =
         IntStream.range(0, endOffsets.size())
             .boxed()
             .collect(toMap(partition -> partition, endOffsets::get));
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        runRequest(marker -> marker.appendMarkers(ownerId, offsetsByPartition));
+        runRequest(marker -> marker.appendMarkers(transactionalId, offsetsByPartition));
         return;
       } catch (TopicException failure) {
         boolean hasTimedOut = failure.getCause() instanceof RetriableException;

@@ -41,6 +41,7 @@ class MirrorOffsetCheckIT extends SingleBrokerTestBase {
   void mirrorThatLacksCountedRecordsIsRefused() throws Exception {
     sendEvents(mirror, 0, 4, startMillis);
 
+    assertThat(findRefusal(0, false)).contains("wait for the mirror");
     assertThat(findRefusal(4, false)).contains("wait for the mirror");
     assertThat(findRefusal(4, /* permitsSkip= */ true)).contains("wait for the mirror");
   }
@@ -50,6 +51,33 @@ class MirrorOffsetCheckIT extends SingleBrokerTestBase {
     sendEvents(mirror, 6, 10, startMillis);
 
     assertThat(findRefusal(0, false)).isNull();
+    assertThat(findRefusal(2, false)).contains("has uncounted records before offset 2");
+  }
+
+  @Test
+  void mirrorWithMorePartitionsIsAccepted() throws Exception {
+    mirror = fixture.createInputJob(fixture.createTopic(2));
+    sendEvents(mirror, 0, 2, startMillis);
+
+    assertThat(findRefusal(2, /* permitsSkip= */ true)).isNull();
+  }
+
+  @Test
+  void mirrorThatHasSomeRecordsInOtherPartitionsIsAccepted() throws Exception {
+    sendEvents(mirror, 0, 2, startMillis);
+    sendEvents(mirror, 4, 5, startMillis);
+
+    assertThat(findRefusal(3, false)).isNull();
+  }
+
+  @Test
+  void recordWithSeveralCopiesNamesNoOffset() throws Exception {
+    sendEvents(mirror, 0, 6, startMillis);
+    sendEvents(mirror, 5, 10, startMillis);
+
+    assertThat(findRefusal(3, false)).doesNotContain("needs offset");
+    assertThat(findRefusal(6, false)).isNull();
+    assertThat(findRefusal(7, false)).isNull();
   }
 
   @Test

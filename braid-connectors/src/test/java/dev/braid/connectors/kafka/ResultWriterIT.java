@@ -130,6 +130,15 @@ class ResultWriterIT extends SingleBrokerTestBase {
     assertThat(tryReserveTopic(renameJob(job))).isFalse();
   }
 
+  @Test
+  void largeTopicCanBeReservedAgainAfterEachStartOfASink() throws Exception {
+    JobTopology job = fixture.createResultJob(topic, 32, 1);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(tryReserveTopic(job)).isTrue();
+      KafkaFixture.<long[]>waitForResult(fixture.openWriter(job, 0)::initialize);
+    }
+  }
+
   private boolean tryReserveTopic(JobTopology job) throws TopicException {
     return fixture.administrator.tryReserveResultTopic(
         job.plan().sinks().get(0), job.results().get(0), /* clusterId= */ 1);

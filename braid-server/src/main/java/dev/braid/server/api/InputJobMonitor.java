@@ -4,9 +4,11 @@ import dev.braid.core.job.JobTopology;
 import dev.braid.core.placement.JobDefinition;
 import dev.braid.core.plan.SinkPlan;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -55,6 +57,13 @@ final class InputJobMonitor {
 
   /** Returns a sentence about an input topic of {@code reader} whose writing job is behind. */
   synchronized Optional<String> findDelayedInput(JobTopology reader) {
+    return findDelayedInput(reader, new HashSet<>());
+  }
+
+  private Optional<String> findDelayedInput(JobTopology reader, Set<Integer> visitedJobIds) {
+    if (!visitedJobIds.add(reader.id())) {
+      return Optional.empty();
+    }
     List<String> inputIds = reader.input().listTopicIds();
     for (JobDefinition job : jobs) {
       JobTopology writer = job.topology();
@@ -63,6 +72,10 @@ final class InputJobMonitor {
         Optional<String> delay =
             inputIds.contains(writer.results().get(index).topicId())
                 ? describeDelay(job, sink)
+                    .or(
+                        () ->
+                            findDelayedInput(writer, visitedJobIds)
+                                .map(unused -> "itself reads a job that is behind"))
                 : Optional.empty();
         if (delay.isPresent()) {
           return Optional.of(

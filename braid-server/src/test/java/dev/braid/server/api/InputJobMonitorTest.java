@@ -71,6 +71,18 @@ class InputJobMonitorTest {
     assertThat(monitor.findDelayedInput(reader)).isPresent();
   }
 
+  @Test
+  void cancelledWriterIsReportedAtTheEndOfAChain() throws JobFileException {
+    JobTopology last = createJob(3, "totals", "last");
+    monitor.recordJobs(
+        List.of(
+            JobDefinition.of(writer, Phase.CANCELLED),
+            JobDefinition.of(reader, Phase.RUNNING),
+            JobDefinition.of(last, Phase.RUNNING)));
+
+    assertThat(monitor.findDelayedInput(last).orElseThrow()).contains("job 'job-2'");
+  }
+
   private void setWriterPhase(Phase phase) {
     monitor.recordJobs(
         List.of(JobDefinition.of(writer, phase), JobDefinition.of(reader, Phase.RUNNING)));
