@@ -13,3 +13,9 @@ text with that as random Base64. Tokens are not checked, since each guess of one
 **Cost:** A cluster with such a secret must rotate it before the upgrade, or restart all nodes with a new one.
 
 **Test:** `SecretsTest.patternOrTextIsGuessable` and `shortestRandomValuesAreNotGuessable`, and `SecurityOptionsTest`.
+
+## Random lowercase letters
+
+An independent test found that the first check refused 58% of random values of 64 lowercase letters, because any smaller alphabet gains against Base64 with each character.
+A value without separators must now also be more likely as text than as random characters of the classes that it uses. Slashes and dots count as separators.
+`SecretsTest.randomLowercaseLettersAreNoText` shows it. Text with digits in place of letters can still pass.

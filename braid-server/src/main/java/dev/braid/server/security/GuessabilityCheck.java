@@ -37,7 +37,8 @@ final class GuessabilityCheck {
         || countUnpredictableCharacters(value.toLowerCase(Locale.ROOT))
             < MIN_UNPREDICTABLE_CHARACTER_COUNT
         || (!HEXADECIMAL.matcher(value).matches()
-            && computeTextLikelihoodRatio(value) > MAX_TEXT_LIKELIHOOD_RATIO);
+            && computeTextLikelihoodRatio(value, BASE64_ALPHABET_SIZE) > MAX_TEXT_LIKELIHOOD_RATIO
+            && !resemblesRandomAlphanumerics(value));
   }
 
   /** A character is predictable if it ends three that form a sequence or have occurred before. */
@@ -54,13 +55,25 @@ final class GuessabilityCheck {
     return characterCount;
   }
 
-  /** Returns how much more likely {@code value} is as words and numbers than as random Base64. */
-  private static double computeTextLikelihoodRatio(String value) {
+  /**
+   * Returns how much more likely {@code value} is as words and numbers than as random characters.
+   */
+  private static double computeTextLikelihoodRatio(String value, int alphabetSize) {
     double ratio = 1;
     for (int index = 1; index < value.length(); index++) {
-      ratio *= BASE64_ALPHABET_SIZE * estimateProbability(value, index);
+      ratio *= alphabetSize * estimateProbability(value, index);
     }
     return ratio;
+  }
+
+  /** Any smaller alphabet, such as lowercase letters, gains against Base64 with each character. */
+  private static boolean resemblesRandomAlphanumerics(String value) {
+    int alphabetSize =
+        (value.chars().anyMatch(Character::isLowerCase) ? 26 : 0)
+            + (value.chars().anyMatch(Character::isUpperCase) ? 26 : 0)
+            + (value.chars().anyMatch(Character::isDigit) ? 10 : 0);
+    return value.chars().allMatch(Character::isLetterOrDigit)
+        && computeTextLikelihoodRatio(value, alphabetSize) <= 1;
   }
 
   private static double estimateProbability(String value, int index) {
@@ -71,7 +84,11 @@ final class GuessabilityCheck {
       return (followsDigit ? 0.7 : 0.03) / 10;
     }
     if (!Character.isLetter(character)) {
-      return character == '-' || character == '_' ? 0.04 : 0.002;
+      return switch (character) {
+        case '-', '_' -> 0.034;
+        case '/', '.' -> 0.01;
+        default -> 0.0006;
+      };
     }
     double letterProbability = followsDigit ? 0.21 : 0.88;
     // Text rarely changes its case, except after a capital that begins a word.

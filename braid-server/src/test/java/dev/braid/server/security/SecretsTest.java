@@ -48,6 +48,7 @@ class SecretsTest {
         "deadbeefdeadbeefdeadbeefdeadbeef",
         "changemechangemechangemechangeme",
         "my-super-secret-cluster-password",
+        "braid/production/cluster/secret/v1",
         "correcthorsebatterystaplesecrets",
         "braid_production_cluster_secret_2024",
         "REPLACE_THIS_WITH_A_RANDOM_SECRET_VALUE",
@@ -70,6 +71,16 @@ class SecretsTest {
                   Base64.getUrlEncoder().encodeToString(bytes),
                   UUID.nameUUIDFromBytes(bytes).toString()))
           .noneMatch(GuessabilityCheck::isGuessable);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 128, 1024})
+  void randomLowercaseLettersAreNoText(int length) {
+    Random random = new Random(1);
+    for (int index = 0; index < 500; index++) {
+      String value = new String(random.ints(length, 'a', 'z' + 1).toArray(), 0, length);
+      assertThat(GuessabilityCheck.isGuessable(value)).as(value).isFalse();
     }
   }
 
