@@ -13,3 +13,9 @@ An evicted long poll ends as at its timeout.
 **Cost:** While a budget is full, a slow client can lose a reply that it has been receiving for over 1 s. A client that renews its reservations every second still causes 503s for other reads.
 
 **Test:** `HttpServerTest.unreadReplyOfAReaderIsEvictedByACommandAtOnceAndByAReadLater`, `bodiesOfWaitingPollsAreEvicted` and `incompleteBodyIsEvictedWithARefusal`.
+
+## Without a token
+
+An independent test then got 31 of 50 batch reads refused, by renewing incomplete bodies for `GET /healthz`. A public route ranked like a read. It now buffers no body, and
+a read evicts its replies at once. `HttpServerTest.bodyOfAPublicRouteIsNotBuffered` and `unreadReplyOfAPublicRouteIsEvictedByAReadAtOnce` show that.
+Nothing evicts the stalled body of a command before the idle timeout, but that takes an admin token.

@@ -1,12 +1,14 @@
 package dev.braid.server.http;
 
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe limit on bytes that stay in memory for as long as a client chooses. At the limit, a
@@ -14,19 +16,19 @@ import java.util.function.LongSupplier;
  * reservation that crosses the limit succeeds, so that an item of any size can pass.
  */
 final class ClientBudget {
-  /** Only a request of an administrator or a node evicts a younger reservation. */
+  /** A younger reservation is evicted only for a route that needs a higher access level. */
   static final long MIN_EVICTION_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The bytes of one request or reply. Its fields are guarded by the budget. */
   final class Reservation {
-    private final boolean isPrivileged;
+    private final Access access;
     private final Runnable onEviction;
     private long startNanos;
     private long byteCount;
     private boolean isReleased;
 
     private Reservation(Access access, Runnable onEviction) {
-      this.isPrivileged = access.compareTo(Access.READ) > 0;
+      this.access = access;
       this.onEviction = onEviction;
     }
 
@@ -47,8 +49,10 @@ final class ClientBudget {
   private final long limitBytes;
   private final LongSupplier nanoClock;
 
-  /** Oldest first. */
-  private final Set<Reservation> evictableReservations = new LinkedHashSet<>();
+  /** The evictable reservations, oldest first. Those of public routes go before those of reads. */
+  private final Map<Access, Set<Reservation>> evictableReservations =
+      new EnumMap<>(
+          Map.of(Access.PUBLIC, new LinkedHashSet<>(), Access.READ, new LinkedHashSet<>()));
 
   private long usedBytes;
 
@@ -70,10 +74,8 @@ final class ClientBudget {
       Reservation reservation, long addedBytes, List<Reservation> evicted) {
     long nowNanos = nanoClock.getAsLong();
     while (usedBytes >= limitBytes && !reservation.isReleased) {
-      Iterator<Reservation> candidates = evictableReservations.iterator();
-      Reservation oldest = candidates.hasNext() ? candidates.next() : reservation;
-      if (oldest == reservation
-          || (!reservation.isPrivileged && nowNanos - oldest.startNanos < MIN_EVICTION_AGE_NANOS)) {
+      Reservation oldest = selectEvictedReservation(reservation, nowNanos);
+      if (oldest == null) {
         return false;
       }
       releaseReservation(oldest);
@@ -82,7 +84,8 @@ final class ClientBudget {
     if (reservation.isReleased) {
       return false;
     }
-    if (!reservation.isPrivileged && evictableReservations.add(reservation)) {
+    Set<Reservation> sameLevel = evictableReservations.get(reservation.access);
+    if (sameLevel != null && sameLevel.add(reservation)) {
       reservation.startNanos = nowNanos;
     }
     reservation.byteCount += addedBytes;
@@ -90,8 +93,20 @@ final class ClientBudget {
     return true;
   }
 
+  private @Nullable Reservation selectEvictedReservation(Reservation growing, long nowNanos) {
+    for (Set<Reservation> reservations : evictableReservations.values()) {
+      Reservation oldest = reservations.isEmpty() ? growing : reservations.iterator().next();
+      if (oldest != growing
+          && (oldest.access.compareTo(growing.access) < 0
+              || nowNanos - oldest.startNanos >= MIN_EVICTION_AGE_NANOS)) {
+        return oldest;
+      }
+    }
+    return null;
+  }
+
   private synchronized void releaseReservation(Reservation reservation) {
-    evictableReservations.remove(reservation);
+    evictableReservations.values().forEach(reservations -> reservations.remove(reservation));
     usedBytes -= reservation.byteCount;
     reservation.byteCount = 0;
     reservation.isReleased = true;

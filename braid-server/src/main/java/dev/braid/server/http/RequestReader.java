@@ -134,7 +134,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
   private void handleContent(
       ChannelHandlerContext context, HttpRequest request, HttpContent content) {
     ByteBuf chunk = content.content();
-    if (chunk.isReadable()) {
+    // A public route reads no body, and its client needs no token.
+    if (chunk.isReadable()
+        && Objects.requireNonNull(dispatcher).route().requiredAccess() != Access.PUBLIC) {
       int length = chunk.readableBytes();
       if (body.size() + length > HttpServer.MAX_BODY_BYTES) {
         refuseRequest(request, describeOversizedBody(), false);

@@ -77,6 +77,12 @@ class HttpServerTest {
     router.addRoute(
         Route.ofQuery(HttpMethod.POST, "/batch").withBodyFields("text"),
         request -> CompletableFuture.completedFuture(Response.ofText("[batch]")));
+    router.addRoute(
+        Route.ofPublic("/public/{size}"),
+        request ->
+            CompletableFuture.completedFuture(
+                Response.ofText(
+                    "x".repeat(request.getIntSegment("{size}")) + request.body().length)));
     AtomicInteger version = new AtomicInteger();
     router.addRoute(
         Route.ofQuery(HttpMethod.GET, "/version").withParameters("delay_ms"),
@@ -133,6 +139,19 @@ class HttpServerTest {
 
     assertThat(readStatus(openClient(formatGet("/large/70000000")))).isEqualTo("200");
     nowNanos.addAndGet(ClientBudget.MIN_EVICTION_AGE_NANOS);
+    assertThat(readStatus(openClient(formatGet("/large/20000")))).isEqualTo("200");
+  }
+
+  @Test
+  void bodyOfAPublicRouteIsNotBuffered() throws IOException {
+    assertThat(exchangeText("GET /public/1 HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc"))
+        .endsWith("x0");
+  }
+
+  @Test
+  void unreadReplyOfAPublicRouteIsEvictedByAReadAtOnce() throws IOException {
+    assertThat(readStatus(openClient(formatGet("/public/70000000")))).isEqualTo("200");
+
     assertThat(readStatus(openClient(formatGet("/large/20000")))).isEqualTo("200");
   }
 
