@@ -24,5 +24,8 @@ eight times, which keeps a view's buffers below about 30 MiB of text.
 **Cost.** A new view rejects records beyond the limit. Each text function outside `UNNEST` now updates a counter, which was not measured. A stored view blocks its event loop for as long as such a record takes,
 and beyond 32 GiB the watchdog still ends the worker.
 
-**Not fixed.** The buffers of different views add up, so about a hundred different concatenations of a text of 900 KB, spread over views, can fill a heap of 256 MiB. That follows from the allocated bytes, and has not been run.
+**Not fixed.** The buffers of different views add up, so about a hundred different concatenations of a text of 900 KB, spread over views, can fill a heap of 256 MiB. An independent test ended two workers that way, with one record and 16 views.
 Freeing a buffer after its last use would not cover the branches of a `CASE`. The fix to try evaluates such a record again, one view at a time. `UnnestLimitTest.computedTextsOfManyViewsFitASmallHeap` is expected to fail.
+
+The views' times add up too. In the same test, three records of 136 KB under 60 views blocked an event loop, and another job's keys were unreadable for over 45 s. The progress reports keep the watchdog from
+ending that worker. The fix to try evaluates a costly record off the event loop. `UnnestLimitTest.workOfManyViewsOnOneRecordTakesAFewSeconds` is expected to fail.

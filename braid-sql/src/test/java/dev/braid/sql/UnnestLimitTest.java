@@ -139,6 +139,26 @@ class UnnestLimitTest {
   }
 
   @Test
+  void workOfManyViewsOnOneRecordTakesAFewSeconds() throws Exception {
+    List<String> queries =
+        IntStream.range(0, 60)
+            .mapToObj(
+                view -> TAGS + "GROUP BY " + joinConditions("tag || ", 4 * view, 4 * view + 4))
+            .toList();
+    RecordEvaluator evaluator = new RecordEvaluator(compileViews(queries), InputRules.V2);
+    AtomicInteger reportCount = new AtomicInteger();
+    evaluator.setProgressListener(reportCount::incrementAndGet);
+
+    evaluateRecord(evaluator, formatRecord(70, 800_000));
+
+    // A report follows 1.6 MB here, which a LIKE takes about 4 ms to read.
+    ExpectedFailure.expectFailure(
+        "One record under many views can block an event loop",
+        "the progress reports",
+        () -> assertThat(reportCount.get()).as("the progress reports").isLessThan(1000));
+  }
+
+  @Test
   void secondPassOverTheRowsDoesNotCountTowardTheLimit() throws Exception {
     String query = TAGS + "WHERE NOT (" + joinConditions("tag || ", 0, 20) + ") GROUP BY tag";
     RecordEvaluator evaluator =
