@@ -1,5 +1,6 @@
 package dev.braid.core.schema;
 
+import static dev.braid.testsupport.ExpectedFailure.expectFailure;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,13 +57,30 @@ class SchemaIdChecksTest implements Clock, BackgroundExecutor {
     latencyNanos = MILLISECONDS.toNanos(latencyMillis);
     input.idCount = idCount;
 
+    readLiveInput();
+
+    assertThat(input.endOffset - passedOffset).isLessThan(maxLagCount);
+    assertThat(requestCount).isLessThanOrEqualTo(Math.min(idCount * (4 * 100 + 1), 20 + 8 * 100));
+  }
+
+  @Test
+  void readerWithManyIdsIsAtMostASecondBehind() {
+    latencyNanos = MILLISECONDS.toNanos(150);
+    input.idCount = 100;
+
+    readLiveInput();
+
+    expectFailure(
+        "Avro records with many schema ids in use are late",
+        "to be less than",
+        () -> assertThat(input.endOffset - passedOffset).isLessThan(100));
+  }
+
+  private void readLiveInput() {
     for (int step = 0; step < 10_000; step++) {
       input.endOffset++;
       readFor(MILLISECONDS.toNanos(10));
     }
-
-    assertThat(input.endOffset - passedOffset).isLessThan(maxLagCount);
-    assertThat(requestCount).isLessThanOrEqualTo(Math.min(idCount * (4 * 100 + 1), 20 + 8 * 100));
   }
 
   @Test

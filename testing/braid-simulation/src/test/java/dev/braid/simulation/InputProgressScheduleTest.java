@@ -79,7 +79,7 @@ class InputProgressScheduleTest {
     job.assertConverges();
 
     expectFailure(
-        "Expiry waits for an empty or old partition",
+        "Expiry waits for an old partition",
         "to be greater than",
         () -> assertThat(getHorizonMillis()).isGreaterThan(OLD_MILLIS));
   }
