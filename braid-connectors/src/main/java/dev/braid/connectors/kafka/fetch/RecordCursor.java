@@ -64,6 +64,12 @@ public final class RecordCursor implements AutoCloseable {
   /** Whether {@link #array} is a window, whose bytes from {@link #batchEnd} on are unused. */
   private boolean isWindow;
 
+  /** The window from before the current uncompressed batch, which the next compressed one uses. */
+  private byte @Nullable [] suspendedWindow;
+
+  /** The index of the first unused byte of {@link #suspendedWindow}. */
+  private int suspendedWindowEnd;
+
   /** The size of the compressed batches that have not been opened. */
   private long unopenedCompressedBytes;
 
@@ -363,12 +369,22 @@ public final class RecordCursor implements AutoCloseable {
     batchRemainingCount = header.countOrNull();
     int recordBytes = header.sizeInBytes() - DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     if (header.compressionType() == CompressionType.NONE) {
+      if (isWindow && array.length <= MAX_WINDOW_BYTES) {
+        suspendedWindow = array;
+        suspendedWindowEnd = batchEnd;
+      }
       array = batch.array();
       position = batch.recordsStart();
       batchEnd = position + recordBytes;
       isWindow = false;
       prefetchBatch();
       return;
+    }
+    if (suspendedWindow != null) {
+      array = suspendedWindow;
+      batchEnd = suspendedWindowEnd;
+      isWindow = true;
+      suspendedWindow = null;
     }
     position = batchEnd;
     windowBytes = unopenedCompressedBytes * EXPECTED_COMPRESSION_RATIO;

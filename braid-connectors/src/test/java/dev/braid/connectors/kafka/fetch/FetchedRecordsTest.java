@@ -123,6 +123,30 @@ class FetchedRecordsTest {
     }
   }
 
+  /** A reader retains the arrays of up to 4,096 records at once. */
+  @ParameterizedTest
+  @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void batchesBetweenUncompressedOnesShareAWindow(CompressionType compression) {
+    MemoryRecords[] batches = new MemoryRecords[200];
+    Arrays.setAll(
+        batches,
+        offset ->
+            MemoryRecords.withRecords(
+                offset,
+                offset % 2 == 0 ? Compression.NONE : Compression.of(compression).build(),
+                new SimpleRecord(new byte[] {(byte) offset})));
+    RecordCursor cursor = openCursor(parseBatches(0, batches));
+    List<byte[]> arrays = new ArrayList<>();
+
+    while (cursor.advanceRecord()) {
+      assertThat(cursor.copyValue()).containsExactly((byte) cursor.getOffset());
+      arrays.add(cursor.getArray());
+    }
+
+    assertThat(arrays.size()).isEqualTo(batches.length);
+    assertThat(arrays.stream().distinct().count()).as("the response and one window").isEqualTo(2);
+  }
+
   @Test
   void unloadableDecompressorIsNoFaultOfTheBatch() {
     FetchedRecords records =
