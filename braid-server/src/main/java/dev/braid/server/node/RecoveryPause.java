@@ -26,6 +26,10 @@ final class RecoveryPause {
   private final Map<Integer, Set<Epoch>> epochsByLoop = new HashMap<>();
   private final Set<Epoch> recoveringEpochs = new HashSet<>();
   private long startNanos;
+  private long endNanos;
+
+  /** How long a pause could last from {@link #endNanos} on. It grows with the time without one. */
+  private long budgetNanos = MAX_PAUSE_NANOS;
 
   private record Epoch(int jobId, TaskId task, int number) {}
 
@@ -33,6 +37,7 @@ final class RecoveryPause {
   RecoveryPause(Clock clock, LongConsumer onPauseEndChange) {
     this.clock = clock;
     this.onPauseEndChange = onPauseEndChange;
+    this.endNanos = clock.getNanos();
   }
 
   /** Must be called before the loop gets {@code assignment}. */
@@ -56,20 +61,24 @@ final class RecoveryPause {
     }
   }
 
-  /** Epochs that never publish pause the downloads for at most half of the time. */
+  /** Any sequence of epochs pauses the downloads for at most half of the time, in the long run. */
   private void addEpoch(Epoch epoch) {
     long nowNanos = clock.getNanos();
     if (recoveringEpochs.isEmpty() || nowNanos - startNanos >= 2 * MAX_PAUSE_NANOS) {
       recoveringEpochs.clear();
       startNanos = nowNanos;
-      onPauseEndChange.accept(nowNanos + MAX_PAUSE_NANOS);
+      endNanos = nowNanos + Math.min(MAX_PAUSE_NANOS, budgetNanos + (nowNanos - endNanos));
+      budgetNanos = 0;
+      onPauseEndChange.accept(endNanos);
     }
     recoveringEpochs.add(epoch);
   }
 
   private void removeEpoch(Epoch epoch) {
     if (recoveringEpochs.remove(epoch) && recoveringEpochs.isEmpty()) {
-      onPauseEndChange.accept(clock.getNanos());
+      budgetNanos = Math.max(0, endNanos - clock.getNanos());
+      endNanos -= budgetNanos;
+      onPauseEndChange.accept(endNanos);
     }
   }
 }

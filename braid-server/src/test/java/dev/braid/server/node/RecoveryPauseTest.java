@@ -76,6 +76,33 @@ class RecoveryPauseTest {
     assertThat(pausedCount).isEqualTo(50);
   }
 
+  @Test
+  void consecutiveRecoveriesPauseForHalfOfTheTime() {
+    int pausedCount = 0;
+
+    for (int partition = 0; partition < 100; partition++) {
+      assignTasks(0, partition);
+      pausedCount += isPaused() ? 1 : 0;
+      nowNanos += MAX_PAUSE_NANOS / 10;
+      reportState(partition, TaskState.RUNNING);
+    }
+
+    assertThat(pausedCount).as("one full pause, and half of the rest").isEqualTo(10 + 45);
+  }
+
+  @Test
+  void recoveryAfterAShortOneIsAlsoProtected() {
+    assignTasks(0, 0);
+    nowNanos += MAX_PAUSE_NANOS / 10;
+    reportState(0, TaskState.RUNNING);
+    nowNanos += MAX_PAUSE_NANOS;
+
+    assignTasks(0, 0, 1);
+    nowNanos += MAX_PAUSE_NANOS - 1;
+
+    assertThat(isPaused()).isTrue();
+  }
+
   private boolean isPaused() {
     return nowNanos < pauseEndNanos;
   }
