@@ -39,7 +39,7 @@ Each failing thread releases a heap reserve. There are three, because the leakin
 The first version reported only after the error. That passed on idle workers of 256 MiB. On three workers of 512 MiB with 5,000 events/s, on busy cores, the
 JVM collected for up to 8 s before the report left. The worker was revoked after 1.8 s, so the task had reached the third worker before the first two
 reports arrived, and all three died. A worker now also reports early: after a collection that leaves the heap three quarters full, if one call has allocated half the
-heap and its task holds a quarter. Coordinators discard a report if its session still sends heartbeats 15 s later.
+heap and its task holds a quarter. Coordinators discard a report if its session still sends heartbeats 15 s later. The worker [withdraws it](bugs/killed-worker-fails-healthy-task.md) if the call returns.
 
 A leak of 20 KB for each record spans many calls, and still ended all three workers. So a task with a recent crash that loses another worker now waits up to 15 s
 for that worker's report before it is placed again.

@@ -106,9 +106,16 @@ public sealed interface ControlMessage {
   /** A worker has just refreshed the preloads of the tasks with these placement keys. */
   record PreloadedTasks(int session, List<Long> taskKeys) implements ControlMessage {}
 
-  /** A worker says that this epoch of a task is ending its process, or is about to. */
+  /**
+   * A worker says that this epoch of a task is ending its process, or is about to. An empty {@code
+   * cause} withdraws the epoch's earlier report.
+   */
   record CrashReport(int session, int jobId, TaskId task, int epoch, String cause)
-      implements ControlMessage {}
+      implements ControlMessage {
+    public boolean isWithdrawal() {
+      return cause.isEmpty();
+    }
+  }
 
   /** A worker sends the positions of its sources when they change, and with each heartbeat. */
   record SentPositionReport(List<SentPosition> positions) implements ControlMessage {}

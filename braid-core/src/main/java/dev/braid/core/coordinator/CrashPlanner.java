@@ -9,9 +9,12 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.placement.StateChange;
 import dev.braid.core.placement.StateDraft;
 import dev.braid.core.placement.TaskPlacement;
+import dev.braid.core.placement.WorkerSession;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,11 +31,21 @@ final class CrashPlanner {
 
   private record AwaitedReport(int epoch, long deadlineNanos) {}
 
+  /** One lost worker, which counts once for a job however many of its tasks are reported. */
+  private record JobSession(int jobId, int session) {
+    static JobSession fromReport(CrashReport report) {
+      return new JobSession(report.jobId(), report.session());
+    }
+  }
+
   private final Clock clock;
   private final FailureDetector detector;
   private final Map<TaskEpoch, PendingReport> reportsByTaskEpoch = new LinkedHashMap<>();
 
   private final Map<Long, AwaitedReport> awaitedByTaskKey = new HashMap<>();
+
+  /** The sessions with a stored report, each with the time until which more reports may arrive. */
+  private final Map<JobSession, Long> expiryNanosByCountedSession = new HashMap<>();
 
   CrashPlanner(Clock clock, FailureDetector detector) {
     this.clock = clock;
@@ -40,9 +53,14 @@ final class CrashPlanner {
   }
 
   void recordReport(CrashReport report) {
-    reportsByTaskEpoch.put(
-        new TaskEpoch(TaskPlacement.packKey(report.jobId(), report.task()), report.epoch()),
-        new PendingReport(report, clock.getNanos() + REPORT_LIFETIME_NANOS));
+    TaskEpoch key =
+        new TaskEpoch(TaskPlacement.packKey(report.jobId(), report.task()), report.epoch());
+    if (report.isWithdrawal()) {
+      reportsByTaskEpoch.remove(key);
+    } else {
+      reportsByTaskEpoch.put(
+          key, new PendingReport(report, clock.getNanos() + REPORT_LIFETIME_NANOS));
+    }
   }
 
   /**
@@ -88,6 +106,7 @@ final class CrashPlanner {
 
   /** Adds the reports of revoked sessions to {@code draft}, whose base is {@code state}. */
   void editDraft(StateDraft draft, ClusterState state) {
+    updateCountedSessions(state);
     reportsByTaskEpoch.values().removeIf(pending -> isObsolete(pending, state));
     awaitedByTaskKey
         .entrySet()
@@ -97,10 +116,14 @@ final class CrashPlanner {
               return task == null
                   || (task.crash() == null && clock.getNanos() >= entry.getValue().deadlineNanos());
             });
+    Set<JobSession> draftedSessions = new HashSet<>();
     for (PendingReport pending : reportsByTaskEpoch.values()) {
       CrashReport report = pending.report();
       JobState job = draft.getState().findJob(report.jobId());
-      if (job != null && !draft.getState().isSessionActive(report.session())) {
+      if (job != null
+          && !draft.getState().isSessionActive(report.session())
+          && (report.session() == WorkerSession.NONE
+              || draftedSessions.add(JobSession.fromReport(report)))) {
         CrashRecord stored = job.getPlacement(report.task()).crash();
         CrashRecord crash =
             new CrashRecord(
@@ -109,6 +132,21 @@ final class CrashPlanner {
                 clock.getWallMillis(),
                 report.cause());
         draft.putTask(job.getPlacement(report.task()).withCrash(crash));
+      }
+    }
+  }
+
+  private void updateCountedSessions(ClusterState state) {
+    expiryNanosByCountedSession.values().removeIf(expiryNanos -> clock.getNanos() >= expiryNanos);
+    for (PendingReport pending : reportsByTaskEpoch.values()) {
+      CrashReport report = pending.report();
+      JobState job = state.findJob(report.jobId());
+      if (job != null
+          && report.session() != WorkerSession.NONE
+          && !state.isSessionActive(report.session())
+          && isStored(report, job)) {
+        expiryNanosByCountedSession.put(
+            JobSession.fromReport(report), clock.getNanos() + REPORT_LIFETIME_NANOS);
       }
     }
   }
@@ -126,11 +164,14 @@ final class CrashPlanner {
   private boolean isObsolete(PendingReport pending, ClusterState state) {
     CrashReport report = pending.report();
     JobState job = state.findJob(report.jobId());
-    if (job == null
+    return job == null
         || (state.isSessionActive(report.session())
-            && detector.getLastHeartbeatNanos(report.session()) >= pending.expiryNanos())) {
-      return true;
-    }
+            && detector.getLastHeartbeatNanos(report.session()) >= pending.expiryNanos())
+        || expiryNanosByCountedSession.containsKey(JobSession.fromReport(report))
+        || isStored(report, job);
+  }
+
+  private static boolean isStored(CrashReport report, JobState job) {
     CrashRecord stored = job.getPlacement(report.task()).crash();
     if (stored == null) {
       return false;

@@ -241,6 +241,17 @@ public final class WorkerAgent {
     broadcastMessage(createCrashReport(task, cause));
   }
 
+  /** Tells the coordinators that {@code task} has not ended this process after all. */
+  public void withdrawCrashReport(TaskAssignment task) {
+    Session current = session;
+    // An earlier release takes this for a report, which would count at once without a session.
+    if (current != null) {
+      broadcastMessage(
+          new ControlMessage.CrashReport(
+              current.id(), task.jobId(), task.task(), task.epoch(), ""));
+    }
+  }
+
   /** Returns the message of {@link #reportCrash}. Safe to call from any thread. */
   public byte[] encodeCrashReport(TaskAssignment task, String cause) {
     return MessageCodec.encodeEnvelope(

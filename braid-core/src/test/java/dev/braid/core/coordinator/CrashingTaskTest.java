@@ -78,6 +78,33 @@ class CrashingTaskTest {
   }
 
   @Test
+  void withdrawnReportsDoNotCountWhenTheirWorkersAreKilled() {
+    for (int lossCount = 0; lossCount < 3; lossCount++) {
+      TestWorker worker = findWorker(task);
+      worker.agent.reportCrash(findAssignment(worker, task), "heap");
+      cluster.runFor(2000);
+      worker.agent.withdrawCrashReport(findAssignment(worker, task));
+      cluster.runFor(5);
+      endWorker(task, false);
+
+      assertThat(cluster.isJobRunning()).isTrue();
+    }
+  }
+
+  @Test
+  void reportsOfSeveralTasksCountAsOneLostWorker() {
+    TestWorker worker = findWorker(task);
+    assertThat(worker.epochs).hasSizeGreaterThan(1);
+    worker.epochs.forEach(epoch -> worker.agent.reportCrash(epoch.assignment, "heap"));
+    cluster.runFor(5);
+    endWorker(task, false);
+
+    assertThat(cluster.isJobRunning()).isTrue();
+    endWorker(task, true);
+    assertOnlyTaskHasFailed(task);
+  }
+
+  @Test
   void reportCountsWhenAllWorkersStayDownPastItsLifetime() {
     endWorker(task, true);
     TestWorker worker = findWorker(task);

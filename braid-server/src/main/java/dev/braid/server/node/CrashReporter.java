@@ -5,6 +5,7 @@ import dev.braid.core.placement.JobState;
 import dev.braid.core.worker.WorkerAgent;
 import dev.braid.server.runtime.EventLoop;
 import dev.braid.server.runtime.FatalErrors;
+import dev.braid.server.runtime.RunawayCallMonitor;
 import dev.braid.server.runtime.SystemClock;
 import dev.braid.server.runtime.TaskAttribution;
 import dev.braid.server.transport.Transport;
@@ -36,6 +37,7 @@ final class CrashReporter {
   private final EventLoop heartbeatLoop;
   private final WorkerAgent agent;
   private final Function<EventLoop, Transport> transportFactory;
+  private final RunawayCallMonitor runawayCalls;
   private boolean isReportSent;
   private Optional<TaskAssignment> failedTask = Optional.empty();
 
@@ -48,6 +50,8 @@ final class CrashReporter {
     this.heartbeatLoop = heartbeatLoop;
     this.agent = agent;
     this.transportFactory = transportFactory;
+    this.runawayCalls =
+        new RunawayCallMonitor(attribution, this::reportRunawayCall, this::withdrawReport);
   }
 
   /** Samples on {@code samplingLoop}, and reports until {@code resources} are closed. */
@@ -56,12 +60,15 @@ final class CrashReporter {
         samplingLoop
             .getIoLoop()
             .scheduleWithFixedDelay(
-                () -> samplingLoop.execute(attribution::takeSample), 0, 1, TimeUnit.SECONDS);
+                () -> samplingLoop.execute(this::takeSample), 0, 1, TimeUnit.SECONDS);
     FatalErrors.setHaltListener(
-        failure ->
-            findFailedTask(failure).ifPresent(task -> sendReport(task, describeFailure(failure))));
+        failure -> {
+          runawayCalls.stopWithdrawals();
+          findFailedTask(failure).ifPresent(task -> sendReport(task, describeFailure(failure)));
+        });
     resources.addResource(() -> FatalErrors.setHaltListener(failure -> {}));
-    NotificationListener listener = (notification, handback) -> reportRunawayCall();
+    NotificationListener listener =
+        (notification, handback) -> runawayCalls.handleCollection(isHeapNearlyFull());
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector instanceof NotificationEmitter emitter) {
         emitter.addNotificationListener(listener, null, null);
@@ -70,20 +77,26 @@ final class CrashReporter {
     }
   }
 
+  private void takeSample() {
+    attribution.takeSample();
+    runawayCalls.takeSample();
+  }
+
   /**
    * On a full heap the JVM collects for seconds before it throws an error, and by then the task has
    * moved to the next worker. This early report counts only if the worker is lost soon after.
    */
-  private void reportRunawayCall() {
-    attribution
-        .findRunawayCall()
-        .filter(task -> isHeapNearlyFull())
-        .ifPresent(
-            task ->
-                heartbeatLoop.execute(
-                    () ->
-                        agent.reportCrash(
-                            task, "one call was filling the heap (OutOfMemoryError)")));
+  private void reportRunawayCall(TaskAssignment task) {
+    heartbeatLoop.execute(
+        () -> agent.reportCrash(task, "one call was filling the heap (OutOfMemoryError)"));
+  }
+
+  private void withdrawReport(TaskAssignment task) {
+    LOG.warn(
+        "One call of task {} of job {} nearly filled the heap, and has returned",
+        task.task(),
+        task.jobId());
+    heartbeatLoop.execute(() -> agent.withdrawCrashReport(task));
   }
 
   private static boolean isHeapNearlyFull() {
@@ -93,6 +106,7 @@ final class CrashReporter {
 
   /** Returns whether the process is shutting down because a task has told it to. */
   boolean reportExitingTask() {
+    runawayCalls.stopWithdrawals();
     Optional<TaskAssignment> task = attribution.findExitingTask();
     task.ifPresent(found -> sendReport(found, "it called System.exit"));
     return task.isPresent();

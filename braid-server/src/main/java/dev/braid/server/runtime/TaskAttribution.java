@@ -149,11 +149,22 @@ public final class TaskAttribution implements TaskExecutors {
    * threshold. Call it directly after a collection.
    */
   public synchronized Optional<TaskAssignment> findRunawayCall() {
-
     updateHeldBytes();
-    return findTask(activity -> activity.measureCallBytes() >= 2 * thresholdBytes)
+    return findTask(this::hasLargeCall)
         .filter(task -> task.minHeldBytes >= thresholdBytes)
         .map(task -> task.assignment);
+  }
+
+  /** Returns whether a current call of {@code assignment} has allocated twice the threshold. */
+  boolean isInLargeCall(TaskAssignment assignment) {
+    return List.copyOf(activities.values()).stream()
+        .filter(this::hasLargeCall)
+        .flatMap(activity -> Stream.ofNullable(activity.getTask()))
+        .anyMatch(task -> task.assignment.equals(assignment));
+  }
+
+  private boolean hasLargeCall(ThreadActivity activity) {
+    return activity.measureCallBytes() >= 2 * thresholdBytes;
   }
 
   /**

@@ -121,6 +121,40 @@ class TaskAttributionTest {
   }
 
   @Test
+  void reportOfARunawayCallIsWithdrawnAfterItReturnsUnlessTheProcessIsEnding() {
+    List<TaskAssignment> reports = new ArrayList<>();
+    List<TaskAssignment> withdrawals = new ArrayList<>();
+    RunawayCallMonitor monitor =
+        new RunawayCallMonitor(attribution, reports::add, withdrawals::add);
+    Runnable takeSamples =
+        () ->
+            IntStream.range(0, RunawayCallMonitor.WITHDRAWAL_SAMPLE_COUNT)
+                .forEach(index -> monitor.takeSample());
+    Runnable fillHeap =
+        () -> {
+          arrays.clear();
+          System.gc();
+          attribution.takeSample();
+          arrays.add(new byte[4 * THRESHOLD_BYTES]);
+          monitor.handleCollection(false);
+          monitor.handleCollection(true);
+          takeSamples.run();
+        };
+
+    first.execute(fillHeap);
+    assertThat(reports).containsExactly(FIRST);
+    assertThat(withdrawals).isEmpty();
+    takeSamples.run();
+    assertThat(withdrawals).containsExactly(FIRST);
+
+    second.execute(fillHeap);
+    monitor.stopWithdrawals();
+    takeSamples.run();
+    assertThat(reports).containsExactly(FIRST, SECOND);
+    assertThat(withdrawals).containsExactly(FIRST);
+  }
+
+  @Test
   void hungLoopNamesATaskOnlyIfOneCallHasLasted() {
     HungLoopException hang = new HungLoopException(Thread.currentThread(), "it hangs", 30_000);
     first.execute(
