@@ -232,11 +232,13 @@ final class RestoredStore {
 
   /**
    * Input that outpaces the compactions has to wait for them, because each run adds to the memory
-   * of scans and to the cost of lookups. Restored runs cannot be merged before their download.
+   * of scans and to the cost of lookups. Restored runs cannot be merged before their download, and
+   * the runs of an outage do not show that input is too fast.
    */
   private boolean hasCompactionBacklog() {
     return runSet.getRuns().size() > MAX_RUN_COUNT_FOR_INPUT
         && downloader.isFinished()
+        && context.getNanos() >= catchUpDeadlineNanos
         && compactor.isCatchingUp();
   }
 

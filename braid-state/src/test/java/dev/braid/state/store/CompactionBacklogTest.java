@@ -44,6 +44,24 @@ class CompactionBacklogTest {
     assertThat(task.store.isFull()).isFalse();
   }
 
+  @Test
+  void inputContinuesDuringAnOutageWhileOtherStoresCompact() {
+    TestWorker busyWorker = new TestWorker(1, TestWorker.SMALL_SEGMENTS);
+    acquireAllPermits(busyWorker.resources.smallCompactions);
+    acquireAllPermits(busyWorker.resources.largeCompactions);
+    TestTask waitingTask = busyWorker.restoreTask();
+    waitingTask.repeatCheckpoints(RUN_COUNT, 0, KEYS_PER_RUN);
+    busyWorker.objects.holdCondition = request -> true;
+    waitingTask.mergeKeys(0, KEYS_PER_RUN);
+    waitingTask.beginCheckpoint();
+    busyWorker.loop.runFor(10 * TestLoop.SECOND);
+    waitingTask.store.step(busyWorker.loop.getNanos());
+
+    busyWorker.resources.compactionProgressNanos = busyWorker.loop.getNanos();
+
+    assertThat(waitingTask.store.isFull()).isFalse();
+  }
+
   private static int acquireAllPermits(Permits permits) {
     int permitCount = 0;
     while (permits.tryAcquirePermit()) {
