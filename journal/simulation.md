@@ -280,3 +280,18 @@ The 990 seeds that ran with the new checksums had missed the first two rows. Tho
 
 A seed simulates about 9 s. In a profile the event queue is the largest single cost, so there was
 little to gain in the checkers.
+
+## Seeds that continue to their totals
+
+A seed now [continues](changed-checks.md#checks-that-an-audit-found-too-weak) after a delay, and as a new job if its own has stopped. About 4,200 new seeds ran while those checks changed, most of them with damage. The cores were shared, so that is far fewer than planned.
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| -301230002 and six more | **P1, P5** in the new job | [Unnamed replacements](bugs/new-job-omits-replacements-silently.md), fixed |
+| -301230021 | Every new job stops. | [An earlier leader epoch](bugs/new-job-stops-at-earlier-leader-epoch.md), fixed |
+| -301240002 | **P5** | [Prefetched records](bugs/prefetched-records-advance-complete-through.md), fixed |
+| -3001240003, -401250062, -11250027, and 15 more | Various | Errors of the simulation: the two in that list, and what the checkers of a new job inherit or permit |
+| 901230115 | P3, with exact totals | An Avro seed. It was not replayed, so the known wait for a new schema is only the likely cause. |
+| -3000000029 | `MemoryChecker`, by 2% | [The smallest segments](bugs/smallest-limits-exceed-simulation-checks.md). It failed on one commit, and passes on the next only because its trace has shifted. |
+
+The unexamined seeds of release 0.6.0 still have no cause. Their commit is not in the history, and no other commit has their traces.
