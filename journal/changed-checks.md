@@ -573,3 +573,12 @@ Five fixed seeds passed only because their traces had shifted. Each cause has a 
 | 2000000043 | Probably the delay of an added sink | `AddedSinkScheduleTest.addedSinkGetsNewRowsWhileItsOwnerCannotCheckpoint` |
 | 11732 | The smallest segments | `ConvergenceScheduleTest.storeWithTheSmallestSegmentsStaysWithinItsMemoryLimit` |
 | The third overlap seed | The delay of a planned move | `PlannedMoveTest.tasksKeepRunningIfTheStoreFailsDuringTheirHandover`, `ReplayScheduleTest.movedOwnerRunsWhileASourceIsPaused` |
+
+## Checks that changed with the comparison of schema ids and the status
+
+| Change | Verdict |
+| --- | --- |
+| `SchemaIdChecksTest.readerKeepsUpWithItsInput` permits a lag of 3,000 records with 100 ids, where it permitted 100. Its case of 5,000 ids became a test of a backlog. | Weaker, because records now wait for a limited rate of comparisons. The old limit for 100 ids is an expected failure, and the delay is a known issue. |
+| `RecoveryListTest` requires the mark `has_exact_times`. | A first version replaced the two expected failures by that. They are back, since the times are still wrong. |
+| `TopicReservationIT` expects the markers of a repeated reservation, and `ResultWriterIT` reserves its topic first. | They follow the fix of a deleted job's first write. No second reader has checked them. |
+| `HttpServerTest` has an injected clock and 16 connections, and one case stalls an admin route. | A command now evicts a reader's reply. No second reader has checked it. |

@@ -5,10 +5,8 @@ triggers and tests of those that break a promise, and [`bugs/`](bugs) has their 
 
 ## Losses and wrong answers
 
-None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix left to try.
+A far-future event time has a fix left to try, which is to reject such times in new views. So have the lost rows of expired windows in a restored result Kafka, by stored row counts.
 
-- Only a source's checkpoint has a checksum that reveals [reused leader epochs](reused-leader-epochs.md#what-remains). Cursors and result positions have none.
-- The owners of an added view [get no signal](input-truncation.md#evidence-in-another-owners-topic) from the version checks of the other views, and wait for a fixed time. They also ignore a truncation that only the other views' sources have found.
 - The cost of the [input positions](input-truncation.md#input-positions-in-each-transaction) has not been measured, and no model covers their compaction or the positions of slots.
 - Another program's record in a result topic can stop a sink after an election. The message names that cause beside a loss of input, because the sink cannot tell them apart.
 - While an owner or a sink stays down after an election that coincided with a source's restart, every later recovery of an owner repeats the version check.
@@ -95,7 +93,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - On a store that throttled 60% of the requests, `expired_count` stayed null for 40 s, so one total was not verified. `braid backup` took over 90 s there, and at 30% with lost replies.
 - A restore has been timed only with small state, at 500 events/s ([backups](backups.md#a-restore-and-p3)).
 - A task whose state precedes a [gap of an earlier release](skips.md#gaps-of-earlier-releases) stops, even if it has published nothing of that gap. No model covers that rule or the comparison after a take-over.
-- `submit --from` names a loss of more than eight tasks as one range. State cannot be imported from another system.
+- `submit --from` names a loss of more than eight tasks as one range.
 - The call of `applyResets` in a running owner now serves only tests.
 
 ## SQL
@@ -126,7 +124,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - If a partition is truncated and regrows, and only the checkpoints of tasks that are down cover the lost records, rows are published without those
   records after 5 s, until one of those tasks returns. An owner [waits longer only for its own partial tasks](bugs/owner-ignores-partial-task-checkpoints.md), and a sink
   [stops in some of these cases](bugs/input-truncation-lowers-versions.md#what-those-fixes-left).
-- In a stored job without `Describe` on the Kafka cluster, `complete_through` can pass the events of an added partition ([stale brokers](bugs/added-partition-behind-stale-brokers.md)).
 - A local cluster that Kafka 4.4.0 has formatted keeps that release, which [can change the outcome of input transactions](../docs/kafka.md#a-fault-of-kafka-43-and-44).
 - A silent active controller of Kafka [stalls `complete_through` and recoveries](bugs/silent-controller-stops-complete-through.md#the-brokers-forwarding-channel) for the brokers' `controller.socket.timeout.ms`, by default 30 s.
 - Every worker still connects to Kafka once for each job, and [a worker that does not probe Kafka](kafka-connections.md#what-remains) can get a source although it is cut off.
@@ -142,7 +139,6 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 - With more active keys than fit one batch, an event of a hopping view still costs nearly one delta for each window ([panes](panes.md)).
 - No account covers [free rows in pages](store-overhead.md). A table's first page, of up to 128 KiB, is freed only when it is empty.
 - Each task has its own [expression program](bugs/in-list-copies-exhaust-heap.md#what-remains), outside the budget.
-- [Large Kafka batches](bugs/large-records-exhaust-heap.md) can fill a heap. A fix that discarded responses caused three regressions, and was reverted.
 - `FetchedRecords` counts at most 256 KB for a decompressor. Whether [zstd or Snappy can exceed that](bugs/lz4-blocks-exhaust-heap.md) has not been measured.
 - [Hot-key samples](bugs/hopping-samples-exhaust-heap.md) take up to 102 KB for each hopping view and partition, outside the budget.
 - [Wide rows](bugs/repeated-lookup-requests-exhaust-heap.md#what-remains) can exceed the `state` area by up to 40%.
@@ -152,7 +148,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
 ## State store
 
 - [State beyond memory](state-beyond-memory.md) costs 12 to 17 µs an event, where the target is about 5, and its sinks commit more often than asked.
-- With 80,000 cold keys in flight on one worker, [some stay unavailable](state-beyond-memory.md#cold-reads-collapse-under-many-clients) for over 10 s.
+- With 160,000 cold keys in flight on one worker, [most are unavailable](bugs/cold-reads-saturate-their-owner.md).
 - With 500 clients for each worker, batch reads keep only [54 to 78%](bugs/read-storm-collapses-throughput.md) of their rate.
 - On a very slow store, a restore [repeats its downloads](bugs/slow-store-downloads.md).
 - Under overload in an outage, a store's spills can outpace its compactions. Each open scan page reads a block or two of every run, so it
@@ -194,7 +190,7 @@ None of the [42 issues of release 0.4.1](known-issues-audit.md) has a known fix 
   - `racks-lost` and `large-state` failed P3 on f62751a with seed 7301. Each passed twice in the later runs.
 - `run --seed 902277 --s3 --overlap 2` fails P3, because a coordinator restarts just before a store outage and another is then paused. The checker does not excuse that documented exception.
 - In seed 553901 on 38259153, reads off the failed paths were 3.9 s late while a worker was drained and killed. That was not analysed.
-- The black box excuses every planned move that Braid reports, so it would not notice needless ones.
+- The black box excuses the new epoch of every planned move, so it would not notice a needless one that delays nothing.
 - In `racks-lost`, at its store bandwidth of 1 MB/s, some events on a failed path take about 40 s to reach the topic, against 1.2 s over HTTP.
 
 ## Placement
@@ -289,3 +285,15 @@ Each of these was relaxed or deleted, and has no replacement that is as strict.
 - The mutation `regression-scan-of-a-replaced-topic-omits-first-versions` is [deleted](changed-checks.md#mutations-that-the-checks-of-lost-input-made-redundant).
 - `ScriptedJob` takes no periodic backup by default, so most scripted schedules run without backups.
 - `EmptyStoreTest`, `ClaimProtocolTest`, `ExpiredRowLossTest` and `DistinctSketchTest` each assert the present behaviour in place of an expected failure. [The audit](known-issues-audit.md) accepts those four.
+
+## Leads of independent tests
+
+None of these has a confirmed cause. Each showed on saturated cores.
+
+- With rows of 6 KB on heaps of 256 MiB, a job had not caught up 130 s after its faults, in two of two runs. No earlier release was compared.
+- One rescale stayed in `preparing` for about 70 s under kills, and a draining worker had not exited after 60 s. A second run did not repeat it.
+- After restores of state beyond memory, `ranking_stalled` once lasted over 112 s. Exports of 60,000 wide rows took up to 270 s on a disk with 1 to 3 ms a read.
+- `NetworkCutIT` once failed on three overloaded cores, because a worker with delayed packets kept its tasks for 60 s.
+- In three failed handovers of a slow worker's source, the lost source was placed on the slow worker again.
+- By the code, a sink's short scan is limited in offsets and not in bytes, and a 403 of a subject's lookup with a 404 of the plain one counts as an unknown schema id.
+- A new job after a restore of Kafka can print its `diverged` loss twice.
