@@ -296,4 +296,3 @@ None of these has a confirmed cause. Each showed on saturated cores.
 - `NetworkCutIT` once failed on three overloaded cores, because a worker with delayed packets kept its tasks for 60 s.
 - In three failed handovers of a slow worker's source, the lost source was placed on the slow worker again.
 - By the code, a sink's short scan is limited in offsets and not in bytes, and a 403 of a subject's lookup with a 404 of the plain one counts as an unknown schema id.
-- A new job after a restore of Kafka can print its `diverged` loss twice.

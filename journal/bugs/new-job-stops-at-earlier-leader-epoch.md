@@ -16,16 +16,8 @@ and each further job from that state stopped in the same way, and omitted more r
 
 **Test.** `RestoredKafkaScheduleTest.newJobRunsIfItsSourcesBasePrecedesAnElection`, `newJobRunsAfterAFurtherElection`, and `LeaderEpochHistoryTest.requiredLeaderEpochDoesNotApplyBeforeTheTruncation`.
 
-## A restore to a lower leader epoch
+## A restore to a lower leader epoch is still open
 
-An independent test then restored Kafka from a copy that was two elections old. Each new job failed with "the job read offset 1499 in leader epochs 2 and 4".
-
-**Cause.** Kafka answers for an epoch that its log lacks with the end of a lower one. The planner took those offsets for retained, so the new source read them again, and compared their epoch with the stored one.
-
-**Fix.** If a base has read a later epoch than the current one, the gap begins at the last position of the earlier epochs, and its cause is `diverged`.
-
-**Cost.** A task whose base lies in that range lacks the replacements there, and the loss names them.
-
-**What remains.** Further elections before the start hide the lower epoch, so the first new job can still stop. The next one then omits all offsets up to the read position that its bases lack, and runs.
-
-**Test.** `RestoredKafkaScheduleTest.newJobRunsAfterARestoreToALowerLeaderEpoch` and `secondNewJobRunsIfLaterElectionsHideTheLowerLeaderEpoch`.
+An independent test showed that every new job stops if the restored log lacks the source's leader epoch, because Kafka then answers with the end of a lower one.
+Commit f43002d1 let `GapPlanner` treat that as a divergence. It passed the tester's script, but `RepairScheduleTest.sourceStopsIfKafkaTruncatesTheHeadThatATaskWaitsFor` then got the loss `diverged` twice for a plain truncation.
+It was undone, and has the three schedules from which another attempt can start.

@@ -123,21 +123,7 @@ final class GapPlanner {
         resumeOffset = Math.max(resumeOffset, findRetainedEnd(position));
       }
     }
-    boolean hasLowerLeaderEpoch =
-        coverage.listReadPositions().stream().anyMatch(this::exceedsCurrentLeaderEpoch);
-    if (lostPositions.isEmpty()
-        && finding.kind() != Diagnosis.Kind.DIVERGED
-        && !hasLowerLeaderEpoch) {
-      return;
-    }
-    // A source has found other leader epochs than it had read, although no epoch ends too early.
-    boolean hasEpochConflict =
-        lostPositions.isEmpty()
-            && finding.kind() == Diagnosis.Kind.DIVERGED
-            && finding.toOffset() == 0
-            && !hasReplacedRecords();
-    if (hasLowerLeaderEpoch || hasEpochConflict) {
-      omitReplacedEpochs(hasEpochConflict ? 0 : findEndOfPossibleEpochs(), resumeOffset);
+    if (lostPositions.isEmpty() && finding.kind() != Diagnosis.Kind.DIVERGED) {
       return;
     }
     long truncationOffset =
@@ -164,32 +150,6 @@ final class GapPlanner {
         resumeOffset,
         hasLostEpoch ? lostPositions.get(0).leaderEpoch() : null,
         lastRead);
-  }
-
-  /**
-   * Kafka answers for a leader epoch that its log lacks with the end of a lower one, so the loss
-   * begins at an unknown offset from {@code fromOffset} on. The source must not read that range
-   * again.
-   */
-  private void omitReplacedEpochs(long fromOffset, long resumeOffset) {
-    beginGeneration(
-        Diagnosis.Kind.DIVERGED,
-        fromOffset == 0 ? 0 : createGaps().findJobOffset(fromOffset),
-        resumeOffset,
-        null,
-        new LogPosition(resumeOffset, RecordBatch.UNKNOWN_LEADER_EPOCH));
-  }
-
-  /** Returns the last retained position in the leader epochs that Kafka has issued, or 0. */
-  private long findEndOfPossibleEpochs() {
-    return coverage.listReadPositions().stream()
-        .filter(position -> hasLeaderEpoch(position) && !exceedsCurrentLeaderEpoch(position))
-        .mapToLong(this::findRetainedEnd)
-        .reduce(0, Math::max);
-  }
-
-  private boolean exceedsCurrentLeaderEpoch(LogPosition position) {
-    return offsets.leaderEpoch() >= 0 && position.leaderEpoch() > offsets.leaderEpoch();
   }
 
   private static boolean hasLeaderEpoch(LogPosition position) {
@@ -292,7 +252,7 @@ final class GapPlanner {
             null,
             lastRead,
             ANY_CURSOR));
-    if (cause == Diagnosis.Kind.DIVERGED || hasReplacedRecords()) {
+    if (hasReplacedRecords()) {
       // The loss begins at an unknown offset, and the bases may be past the new records there.
       losses.add(StartLoss.ofRange(Diagnosis.Kind.DIVERGED, source, 0, toOffset, List.of()));
     }

@@ -407,51 +407,6 @@ class RestoredKafkaScheduleTest {
     JobSuccession.startWithLoss(job).assertConverges();
   }
 
-  /** The restored log has records of a lower leader epoch at the offsets that the job has read. */
-  @ParameterizedTest
-  @ValueSource(ints = {2, 2 * LOST_EVENT_COUNT})
-  void newJobRunsAfterARestoreToALowerLeaderEpoch(int newEventCount) {
-    restoreToALowerLeaderEpoch(newEventCount, /* electionCount= */ 0);
-
-    ScriptedJob next = JobSuccession.startWithLoss(job);
-
-    next.produceKeyEvents(2);
-    next.assertConverges();
-    JobSuccession.cancelJob(next, CancelMode.CHECKPOINT);
-    JobSuccession.startExactly(next).assertConverges();
-  }
-
-  /** Only the first new job's replay shows that the log lacks the epoch that the job has read. */
-  @Test
-  void secondNewJobRunsIfLaterElectionsHideTheLowerLeaderEpoch() {
-    restoreToALowerLeaderEpoch(2 * LOST_EVENT_COUNT, /* electionCount= */ 3);
-    ScriptedJob next = JobSuccession.startWithLoss(job);
-    next.simulation.getCheckers().getTaskFailure().expectRepairs();
-    next.simulation.runFor(10 * SECOND);
-
-    JobSuccession.startAcceptingAnyLoss(next).assertConverges();
-  }
-
-  private void restoreToALowerLeaderEpoch(int newEventCount, int electionCount) {
-    checkpointCopiedEvents(/* hasElection= */ true);
-    job.getInputLog().electLeader();
-    // The owner's base makes the new job's source read the replaced offsets.
-    var puts = job.holdStoreRequests(job.owner, "put", "");
-    publishLostEvents();
-    job.faults.crashCluster();
-    job.simulation.runFor(SECOND);
-    puts.dropItems();
-    Damage.restorePartition(job.simulation, 0, COPIED_EVENT_COUNT);
-    job.getInputLog().restoreCopy(COPIED_EVENT_COUNT, /* copiedEpoch= */ 1);
-    job.produceKeyEvents(newEventCount);
-    for (int count = 0; count < electionCount; count++) {
-      job.getInputLog().electLeader();
-    }
-    job.faults.healCluster();
-    job.simulation.runFor(20 * SECOND);
-    assertThat(job.getState(SOURCE)).isEqualTo(TaskState.FAILED);
-  }
-
   private void checkpointCopiedEvents(boolean hasElection) {
     job.produceKeyEvents(COPIED_EVENT_COUNT);
     job.assertConverges();
